@@ -285,7 +285,10 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     handle.await_version(&last.into(), wait).await?;
     if first == last && handle.read(|document| Ok(document.is_restore(first.run))).await? {
         let outcome = Box::pin(restoring::toggle(&handle, first, request.redo, key, wait)).await?;
-        return receipt(Outcome { is_copied: key.is_some(), ..outcome }).await;
+        // Without a key, a call that finds nothing to do names the last step.
+        let is_idle = key.is_none() && outcome.repeated;
+        let Reply(status, receipt) = receipt(Outcome { is_copied: key.is_some(), ..outcome }).await?;
+        return Ok(Reply(status, EditReply { changed: receipt.changed && !is_idle, ..receipt }));
     }
     if let Some(base) = &base {
         handle.bring_near(base).await?;

@@ -264,10 +264,8 @@ impl Node {
     }
 }
 
-/// Whether patches, in document order, leave some place longer or shorter. If not, they may put back the same words.
+/// Whether patches leave the text longer or shorter. If not, they may put back the same words, or only trade a space.
 pub(crate) fn resizes(patches: &[Patch]) -> bool {
-    let written = |patch: &Patch| patch.insert.chars().count() as u32;
-    let mut places = patches.chunk_by(|patch, next| patch.at.chars + written(patch) == next.at.chars);
-    let deleted = |patch: &Patch| patch.delete.chars;
-    places.any(|place| place.iter().map(written).sum::<u32>() != place.iter().map(deleted).sum::<u32>())
+    let written = patches.iter().map(|patch| patch.insert.chars().count() as u32).sum::<u32>();
+    written != patches.iter().map(|patch| patch.delete.chars).sum::<u32>()
 }

@@ -1,5 +1,6 @@
 //! Finding a past version, and comparing two.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::change::Role;
@@ -74,23 +75,30 @@ impl Document {
         }
         // A move has a place on one side only, and bears on its words on both.
         for (ops, slots) in bearing.iter_mut().zip(&slots) {
-            let takes_some = |moved: &OpSet| slots.iter().any(|&it| !moved.others(it).eq([it]));
-            ops.extend(moves.iter().filter(|(_, moved)| takes_some(moved)).map(|(op, _)| op));
+            ops.extend(moves.iter().filter(|(_, moved)| shares_some(moved, slots)).map(|(op, _)| op));
         }
         let standings = Vec::from_iter(bearing.iter().flatten().map(|&op| present.view(history).standing(op)));
         present.look_at(history, older, &mut Watch::Nothing);
         let (view, mut standings) = (present.view(history), standings.into_iter());
-        let credit = |(hunk, ops): (Hunk, Vec<Op>)| {
+        let repairs = std::cell::LazyCell::new(|| between.repairs(history));
+        let credit = |((hunk, ops), slots): ((Hunk, Vec<Op>), Vec<Slots>)| {
             let turns = ops.into_iter().zip(&mut standings).map(|(op, newer)| (op, [view.standing(op), newer]));
             let mut by = Vec::from_iter(turns.flat_map(|(op, turn)| between.causes(view, op, turn)));
+            if by.is_empty() {
+                by.extend(repairs.iter().filter(|(_, mended)| shares_some(mended, &slots)).map(|(step, _)| step));
+            }
             by.sort_unstable_by_key(|&run| (history.run(run).opening.signature.time_ms, history.run(run).id));
             by.dedup();
             Credited { hunk, by: by.into_iter().map(|run| history.run(run).id).collect() }
         };
-        let credited = hunks.into_iter().zip(bearing).map(credit).collect();
+        let credited = hunks.into_iter().zip(bearing).zip(slots).map(credit).collect();
         self.look_at_present();
         Ok(credited)
     }
+}
+
+fn shares_some(set: &OpSet, slots: &[Slots]) -> bool {
+    slots.iter().any(|&it| !set.others(it).eq([it]))
 }
 
 /// What one of two versions has and the other lacks.
@@ -114,6 +122,24 @@ impl Between {
             (!edits.ops.is_empty()).then_some((run, edits))
         };
         Self { steps: ops.iter().filter_map(step).collect(), ops }
+    }
+
+    /// Each step, with the slots that it or another step on its edits shows or hides by itself, as `original` does.
+    fn repairs(&self, history: &crate::history::History) -> Vec<(RunIx, OpSet)> {
+        let repairs_of = |&(step, _): &(RunIx, OpSet)| {
+            let deciders = history.targets_beneath(step).into_iter().flat_map(|target| history.deciders_of(target));
+            let mut mended = Vec::new();
+            for chain in BTreeSet::from_iter(deciders.map(|op| op.chain).chain([history.opening(step).chain])) {
+                let chain = history.chain(chain);
+                chain.each_effect(chain.first_seq..chain.next_seq, |_, effect| {
+                    if let Effect::Keep(slots) | Effect::Cover(slots) | Effect::Delete(slots) = effect {
+                        mended.push(slots);
+                    }
+                });
+            }
+            (step, OpSet::of_slots(mended))
+        };
+        self.steps.iter().map(repairs_of).collect()
     }
 
     /// The moves that may differ, each with where its text is.
