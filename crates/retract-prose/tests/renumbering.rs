@@ -150,8 +150,9 @@ fn a_citation_of_its_own_sentence_or_annex_does_not_follow_a_namesake() {
 fn an_item_is_one_of_the_clause_that_is_cited_beside_it() {
     let terms = "1. Pay:\n{|(a) new;\n}({a|b}) now;\n({b|c}) all.\n2. Ship:\n(a) soon;\n(b) well. ";
     for (marked, left) in [
-        ("Clause 1 ({a|b}) and ({b|c}), and clause 2 (b).", 0),
-        ("Clause 1, paragraph ({b|c}), applies.", 0),
+        ("Clause 1 (a) and (b), and clause 2 (b).", 2),
+        ("Clause 1, paragraph (b), applies.", 1),
+        ("Under clause 1, paragraph (a) of this clause applies, and under clause 1, paragraph (b) above.", 0),
         ("Paragraph (b) of clause 1.", 1),
         ("Paragraph (b) of clause 2, and paragraph (a).", 0),
         ("Section 1 (b) of the Act.", 1),

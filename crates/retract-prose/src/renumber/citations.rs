@@ -277,11 +277,20 @@ pub fn follow(spelt: &Spelt, then: &Entries, now: &Entries, numbers: &[Number]) 
         let outer = outer.and_then(|it| index.judge(text, it, None, None).meant);
         for citation in &mut chain {
             let before = verdicts.last().and_then(|verdict| verdict.meant);
-            let last = if citation.is_in_last { before } else { before.and_then(|it| then.0[it].parent) };
+            let last = before.and_then(|it| then.0[it].parent).or(outer.filter(|_| citation.is_item()));
             // An item is no surer than its clause.
-            citation.is_in_doubt |= citation.is_item()
-                && verdicts.last().is_some_and(|it| !it.is_clear && (citation.is_in_last || it.meant.is_some()));
-            verdicts.push(index.judge(text, citation, last.or(outer.filter(|_| citation.is_item())), part));
+            citation.is_in_doubt |= citation.is_in_last
+                || citation.is_item() && verdicts.last().is_some_and(|it| !it.is_clear && it.meant.is_some());
+            let mut verdict = index.judge(text, citation, last, part);
+            if citation.is_in_last {
+                let inside = index.judge(text, citation, before, part);
+                verdict = Verdict {
+                    changes: inside.changes.and(verdict.changes),
+                    meant: inside.meant.or(verdict.meant),
+                    ..inside
+                };
+            }
+            verdicts.push(verdict);
             if let [.., first, last] = &mut verdicts[..]
                 && citation.ends_range
                 && !index.keeps_members([first, last])

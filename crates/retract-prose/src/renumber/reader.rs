@@ -74,7 +74,7 @@ pub struct Citation {
     pub is_in_doubt: bool,
     /// The citation before it begins that range.
     pub ends_range: bool,
-    /// It is an item of the clause that is cited before it, as in `Clause 2, paragraph (b)`.
+    /// It may be an item of the clause that is cited before it, as in `Clause 2, paragraph (b)`.
     pub is_in_last: bool,
     says_here: bool,
 }
@@ -247,7 +247,7 @@ impl Reader<'_> {
     fn item_apart(&self, clause: &Citation) -> Option<Citation> {
         let item = self.number(self.bracket(clause.end)?.start, clause.start, clause.word)?;
         let is_item = clause.parts.len() == 1 && self.0[item.parts.get(1)?.start].is_lowercase();
-        is_item.then_some(Citation { is_in_doubt: clause.is_in_doubt, is_in_last: true, ..item })
+        is_item.then_some(Citation { is_in_last: true, ..item })
     }
 
     /// Past a title in brackets, if one comes next.
@@ -294,12 +294,16 @@ impl Reader<'_> {
             let Some(more) = more else { return Some(list) };
             let has = |words: &[&str]| links.iter().any(|link| self.is_one_of(link, words));
             // In `Section 3 and 2 copies` and `Section 3, 2.1 tonnes` only the first number is cited.
-            let counts_something = more.parts.len() == 1
-                && (self.is_plain(list.last()?) || !has(&CONJUNCTIONS) && !has(&RANGES))
-                && self.after(more.end).next().is_some_and(|it| self.0[it.start].is_alphabetic() && !self.is_link(&it));
-            let is_marked = self.has_title(&more) || more.says_here;
-            let is_in_doubt = (self.is_plain(&more) || counts_something) && !is_marked && !expects_more
-                || self.after_words(more.end).is_some();
+            let counts = |at: usize| {
+                let is_word = |it: Range<usize>| self.0[it.start].is_alphabetic() && !self.is_link(&it);
+                let is_compound = matches!(self.0[at..], ['-', c, ..] if c.is_alphabetic());
+                more.parts.len() == 1 && (is_compound || self.after(at).next().is_some_and(is_word))
+            };
+            let is_like_last = !self.is_plain(list.last()?) && !self.0[..more.end].ends_with(&['.', '0']);
+            let is_bare = !self.has_title(&more) && !more.says_here;
+            let may_count = is_bare && (self.is_plain(&more) || !is_like_last && counts(more.end))
+                || !has(&CONJUNCTIONS) && !has(&RANGES) && counts(self.end_of(&more));
+            let is_in_doubt = may_count && !expects_more || self.after_words(more.end).is_some();
             expects_more &= !has(&CONJUNCTIONS) || self.is_one_of(&self.token(more.end), &RANGES);
             list.push(Citation { is_in_doubt, ends_range: has(&RANGES), ..more });
         }
@@ -317,7 +321,8 @@ impl Reader<'_> {
                 let (last, word) = (chain.last_mut()?, list[0].word);
                 last.is_in_doubt |= self.counts_inside(last, word) && names_attachment(word);
                 list.iter_mut().for_each(|it| it.is_in_doubt |= self.counts_inside(it, last.word));
-                list[0].is_in_last = list[0].is_item() && last.parts.len() == 1;
+                let is_placed = list[0].says_here || self.is_one_of(&self.token(list[0].end), &["of"]);
+                list[0].is_in_last = list[0].is_item() && last.parts.len() == 1 && !is_placed;
             }
             chain.extend(list);
         }

@@ -49,9 +49,14 @@ async fn names_other_clauses(doc: &Doc, request: &api::EditRequest, earlier: &ap
             let is_number = new.number.is_some_and(|number| name.ends_with(&number));
             request.renumber && earlier.changed && earlier.reverted_by.is_empty() && is_number && old.title == new.title
         } else {
-            // The earlier clause is still there, under another name.
-            let is_unique = !old.title.is_empty() && named(doc, &old.title, &then).await?.is_some_and(|it| it == old);
-            is_unique && named(doc, &old.title, now).await?.is_some_and(|it| it.title == old.title && it != new)
+            // Both clauses are there at both versions, each apart from the other.
+            let is_apart =
+                |one: &api::Clause, other: &api::Clause| one.at + one.len <= other.at || other.at + other.len <= one.at;
+            let is_beside = async |own: &api::Clause, other: &api::Clause, at| {
+                let found = named(doc, &own.title, at).await?.filter(|it| it.title == own.title);
+                anyhow::Ok(found.is_some_and(|it| is_apart(&it, other)))
+            };
+            is_beside(&old, &new, now).await? && is_beside(&new, &old, &then).await?
         };
         if !is_other {
             return Ok(false);
