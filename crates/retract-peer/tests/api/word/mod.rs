@@ -186,12 +186,12 @@ fn a_file_of_nearly_the_largest_size_is_served_by_every_peer() {
     let file = File::new(&p(&(run("Plan") + &image("plan"))));
     let (ada, _) = Desk::open(
         &cluster,
-        &file.with("word/plan.png", &picture[..]).link("document", "plan", "image", "plan.png"),
+        &file.with("word/image1.png", &picture[..]).link("document", "plan", "image", "image1.png"),
         None,
     );
     cluster.settled_text(&ada.doc);
     let ben = ada.of(cluster.person(cluster.holders(&ada.doc).1[0], "Ben"));
     let sent = ben.export(json!({"to": "Acme"}));
-    assert!(sent.0["word/plan.png"] == picture);
+    assert!(sent.0["word/image1.png"] == picture);
     assert_eq!(ben.post("imports", json!({"docx": encoded(&sent), "from": "Acme"})).status(201)["runs"], json!([]));
 }
