@@ -2,8 +2,7 @@
 
 - **Found by** the tester of the clients. A schedule's 1.2, moved behind the body's 1.2, read 1.1, and the untouched schedule began at 2.
 - **Cause.** A paragraph's end holds its list, and moves with it.
-- **Fix.** If a clause is moved by name beside one of its own level and form of number in another list, its paragraphs get new ends, with that list's as models.
-  If that list has no paragraph of a level that is needed, the move is refused.
-- **Cost.** Such a move is made on a copy of the document, and the paragraphs take the indents of their new list.
-- **Left.** A move by offsets, by quote or in a whole text keeps the paragraph's list, as a cut and paste in Word can. So does one beside a clause of another level.
-- **Test.** `word_clause_moved_to_another_list_keeps_its_old_count.py`.
+- **Open.** A fix gave the moved paragraphs new ends, with the new list's as models, and was undone. A tester found that an end holds the section break and all of the paragraph's format too, so a landscape section was lost.
+  The new end also belonged to the mover, so the revert of an added sub-clause left an empty numbered paragraph. A fix needs a way to change a paragraph's list and keep its end, which the stored form lacks.
+- **Guards.** `word_move_to_another_list_drops_a_section_break.py` and `word_revert_after_a_move_to_another_list_leaves_an_empty_clause.py`.
+- **Test.** `word_clause_moved_to_another_list_keeps_its_old_count.py`, which is expected to fail.

@@ -1,6 +1,8 @@
 """A clause of a Word file that moves beside a clause of another list still counts in its old list. It shows a number out
 of sequence, and if it moves up, every clause of its old list gets another number. `renumber` neither helps nor warns."""
 
+# open: clients3-11
+
 from _peers import verdict
 from _word import LEVELS, Doc, clause, control, p, settled, word_file
 

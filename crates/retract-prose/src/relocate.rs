@@ -19,10 +19,6 @@ pub enum Side {
 pub enum RelocateError {
     #[error("that place is inside the text that is to move")]
     IntoItself,
-    #[error(
-        "that place is in another automatic list, which lacks a level that this clause has; add the clause there, and delete it here"
-    )]
-    NoSuchLevel,
     #[error("a part of a line cannot go before a clause's number or heading; quote the words that it should precede")]
     BeforeHeading,
     #[error("that would part an emphasis or a link; quote all of it, or none")]

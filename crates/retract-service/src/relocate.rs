@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use retract_api::{Code, Named, Relocate};
-use retract_prose::{Clause, Difference, Modelled, Page, RelocateError, Restated, Side, Span};
+use retract_prose::{Clause, Difference, Page, RelocateError, Side, Span};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
 use super::resolve::{Naming, Placed, before, quote_failure, quoted, with_passages};
 
-pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
+pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
         (Some(target), None) => (Side::Before, target),
         (None, Some(target)) => (Side::After, target),
@@ -19,21 +19,16 @@ pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<(Placed, Vec<Mo
     let (text, outline) = (&page.text, page.outline());
     let span = |named, needs_end| span_of(page, &outline, named, needs_end, unit);
     let (passage, place) = (span(&edit.moved, true)?, span(target, side == Side::After)?);
-    let refusal = |error: RelocateError| {
+    let moves = page.relocate(&outline, &passage, (side, &place)).map_err(|error| {
         let is_unclear = !matches!(error, RelocateError::IntoItself | RelocateError::BeforeHeading);
         Failure::new(if is_unclear { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
-    };
-    let moves = page.relocate(&outline, &passage, (side, &place)).map_err(refusal)?;
+    })?;
     let relied_on = |named: &Named, span: &Span| match named.find {
         Some(_) => quoted(span, named.clause.as_ref()),
         None => vec![(Naming::Bounds, span.chars.clone())],
     };
     let gaps = gaps_at(text, seams(&moves).into_iter().chain([passage.chars.start, passage.chars.end]));
-    let Restated { steps, modelled } = match (&edit.moved.find, &target.find) {
-        (None, None) => page.joining_list(&passage, &place, moves).map_err(refusal)?,
-        _ => moves.into(),
-    };
-    Ok(((steps, [relied_on(&edit.moved, &passage), relied_on(target, &place), gaps].concat()), modelled))
+    Ok((moves, [relied_on(&edit.moved, &passage), relied_on(target, &place), gaps].concat()))
 }
 
 /// A clause whose end is in doubt is refused if the caller `needs_end`.

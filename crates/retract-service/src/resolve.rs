@@ -177,7 +177,7 @@ impl Resolver {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
-                Edit::Relocate(edit) => super::relocate::place(page, edit, unit).map(keep_models),
+                Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
                 Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
                 Edit::Quote(quote) => replace_quote(page, quote, unit).map(keep_models),
                 Edit::Rewrite(rewrite) => {

@@ -40,7 +40,7 @@ pub enum LookError {
     )]
     Missing,
     #[error(
-        "this would change only whether some words are struck, raised or lowered, which no redline shows; keep their signs, or delete them first"
+        "this would change only whether some words are struck, raised or lowered, which no redline shows; keep their signs"
     )]
     SameWords,
 }

@@ -36,6 +36,11 @@ impl Spelt {
         let next = self.references.get(self.references.partition_point(|it| it.0.end <= part.start));
         next.is_some_and(|it| it.0.start < part.end)
     }
+
+    /// Whether typed numbers follow its reference, as in `2.1` with a reference for the `2`.
+    fn has_typed_end(&self, part: &Range<usize>) -> bool {
+        self.is_live(part) && !self.is_live(&(part.end - 1..part.end))
+    }
 }
 
 struct Index<'a> {
@@ -303,12 +308,12 @@ pub fn follow(spelt: &Spelt, then: &Entries, now: &Entries, numbers: &[Number]) 
         for (citation, Verdict { changes: mut own, is_gone, .. }) in chain.into_iter().zip(verdicts) {
             let Citation { start, end, ref parts, ends_range, .. } = citation;
             is_live = is_live && parts[0].is_empty() || parts.iter().any(|it| spelt.is_live(it));
-            let is_all_live = parts.iter().all(|it| it.is_empty() || spelt.is_live(it));
+            let is_all_live = parts.iter().all(|it| it.is_empty() || spelt.is_live(it) && !spelt.has_typed_end(it));
             if (std::mem::replace(&mut was_all_live, is_all_live) || !ends_range) && is_all_live {
                 continue;
             }
             // A reference may have followed an earlier edit of the request, so an item behind it is only warned of.
-            own.iter_mut().for_each(|own| own.retain(|(part, _)| !spelt.is_live(part)));
+            own.iter_mut().for_each(|own| own.retain(|(part, _)| !spelt.is_live(part) || spelt.has_typed_end(part)));
             own.take_if(|own| is_live && !own.is_empty());
             let words = || String::from_iter(&text[start.max(end.saturating_sub(LONGEST_TITLE))..end]);
             match own {

@@ -84,7 +84,7 @@ impl Source {
         Ok(page_of(self.text().to_owned(), paragraphs.collect())
             .without_models(|at| layout.is_wrapped(at as u32))
             .with_signs(signed)
-            .with_counter(layout.lists(), layout.counter()))
+            .with_counter(layout.counter()))
     }
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.

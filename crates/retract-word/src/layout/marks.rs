@@ -21,10 +21,15 @@ impl<'a> Block<'a> {
 /// Rows that have no rule go on a table from which only blank lines part them.
 pub(super) fn blocks_of(markdown: &str) -> Vec<Block<'_>> {
     let (lines, mut blocks) = (Vec::from_iter(markdown.lines()), Vec::new());
-    let is_row = |line: &str| line.trim().starts_with('|');
     let is_rule = |line: &str, dashes: &str| line.contains(dashes) && line.trim().chars().all(|c| "|-: ".contains(c));
-    for part in lines.chunk_by(|a, b| is_row(a) && is_row(b)).filter(|it| !it[0].trim().is_empty()) {
-        if !is_row(part[0]) {
+    // The rows of a table that has its rule need no outer bars.
+    let parts = lines.chunk_by(|a, b| a.contains('|') && b.contains('|')).flat_map(|barred| {
+        let has_rule = barred.get(1).is_some_and(|it| is_rule(it, "-"));
+        let is_row = move |line: &str| has_rule || line.trim().starts_with('|');
+        barred.chunk_by(move |a, b| is_row(a) && is_row(b)).map(move |part| (part, is_row(part[0])))
+    });
+    for (part, is_table) in parts.filter(|it| !it.0[0].trim().is_empty()) {
+        if !is_table {
             blocks.push(Block::Line(part[0]));
             continue;
         }
@@ -37,7 +42,7 @@ pub(super) fn blocks_of(markdown: &str) -> Vec<Block<'_>> {
                 is_escaped = is_plain && c == '\\';
                 is_plain && c == '|'
             };
-            Vec::from_iter(line.trim()[1..].split_terminator(is_bar).map(str::trim))
+            Vec::from_iter(line.trim().strip_prefix('|').unwrap_or(line.trim()).split_terminator(is_bar).map(str::trim))
         });
         match (blocks.last_mut(), Vec::from_iter(rows)) {
             (Some(Block::Table(above)), rows) if rule.is_none() => above.extend(rows),

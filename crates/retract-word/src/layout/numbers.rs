@@ -19,17 +19,6 @@ pub struct Number {
 type Listing = (FrameIx, Option<(u32, u8)>);
 
 impl Layout<'_> {
-    /// For each line of the text that has a number, something that is equal for those that count on from each other.
-    pub fn lists(&self) -> Vec<Option<u64>> {
-        let list = |line: &Line| {
-            let list = line.number.filter(|it| !it.is_bullet(self.map))?.list;
-            let own = &self.map.lists[list as usize];
-            let restarts = own.restarts.iter().any(Option::is_some).then_some(list);
-            Some(std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, (line.path[0], own.counter, restarts)))
-        };
-        self.lines.iter().filter(|line| !line.is_in_field(&self.tokens)).map(list).collect()
-    }
-
     /// Gives the numbers of any lines, each of which is like the one of this text with some index. A bullet is none.
     pub fn counter(&self) -> impl Fn(&[usize]) -> Vec<Option<String>> + use<> {
         let map = Map { lists: self.map.lists.clone(), levels: self.map.levels.clone(), ..Map::default() };
