@@ -20,5 +20,7 @@ control(by_words == 200)
 taken = doc.attempt("/reverts", run=run, clause="1.2")[0] == 200 and doc.text() == first
 doc, _, run = without("Pay now.\nTax is extra.\n")
 asked = doc.attempt("/reverts", run=run, clause="1.2")[1].get("error", {}).get("code")
-print(by_number, by_other, taken, asked)
-verdict((by_number, by_other, taken, asked) != (200, 404, True, "ambiguous"))
+doc = Doc(word_file(clause("Fees"), clause("Tax is extra.", level=1), clause("Law")))
+only = doc.attempt("/reverts", run=doc.cut("Tax is extra.\n")["run"], clause="1.1", dry_run=True)[0]
+print(by_number, by_other, taken, asked, only)
+verdict((by_number, by_other, taken, asked, only) != (200, 404, True, "ambiguous", 200))

@@ -2,7 +2,7 @@
 landscape schedule turns upright, with no warning. Its own paragraph format goes too. In the control it moves within its list."""
 
 from _peers import ok, token, verdict
-from _word import BODY, LEVELS, Doc, P, clause, control, p, parts, settled, word_file
+from _word import BODY, LEVELS, Doc, P, clause, control, p, parts, word_file
 
 LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
 LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))

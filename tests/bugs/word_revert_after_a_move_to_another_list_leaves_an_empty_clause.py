@@ -2,7 +2,7 @@
 numbered paragraph, so every later number is one too high. In the control the clause moves within its list."""
 
 from _peers import ok, token, verdict
-from _word import BODY, LEVELS, Doc, P, clause, control, p, parts, settled, word_file
+from _word import LEVELS, Doc, P, clause, control, p, word_file
 
 LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
 LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))

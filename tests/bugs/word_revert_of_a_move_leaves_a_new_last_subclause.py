@@ -4,7 +4,7 @@ the sub-clause under another clause, with an empty report. One list only. In the
 # open: fixes3-5
 
 from _peers import ok, token, verdict
-from _word import BODY, LEVELS, Doc, P, clause, control, p, parts, settled, word_file
+from _word import LEVELS, Doc, P, clause, control, word_file
 
 LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
 LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))

@@ -87,4 +87,6 @@ CASES = [
 SEEDS = range(int(sys.argv[1]) if sys.argv[1:] else 40)
 are_right = [*CASES, *map(is_right, SEEDS)]
 print("refused:", refused)
-verdict(not all(are_right) or len(refused) > len(SEEDS) / 10)
+# These are a known issue. Of the first 40 seeds, no other may join them.
+KNOWN = [10]
+verdict(not all(are_right) or [it for it in refused if it < 40] != KNOWN or len(refused) > len(SEEDS) / 10)

@@ -104,6 +104,14 @@ impl InClause {
         let then = Outlined::new(String::new(), crate::word::Source::of(copy, Some(&before))?.page()?);
         let Ok(old) = find_clause_to_write(&then.text.string, &then.outline, clause, unit) else { return Err(failure) };
         let lines = then.text.string[old.span.bytes.clone()].trim();
+        // The passages are found by its words, which must then be its alone.
+        let stands_alone = |&(at, _): &(usize, &str)| {
+            let (before, after) = (&then.text.string[..at], &then.text.string[at + lines.len()..]);
+            before.chars().next_back().is_none_or(is_line_end) && after.chars().next().is_none_or(is_line_end)
+        };
+        if then.text.string.match_indices(lines).filter(stands_alone).count() > 1 {
+            return Err(failure);
+        }
         let has_deleted = |it: &Passage| {
             it.present.trim().is_empty() && format!("\n{}\n", it.original).contains(&format!("\n{lines}\n"))
         };

@@ -178,7 +178,7 @@ async fn leave_one_holder(sim: &Sim) -> (DocId, Vec<usize>, usize, MemoryDisk) {
 fn a_new_home_saves_nothing_while_one_disk_alone_knows_of_it() {
     play_on(4, with_grace(3_000), async |sim, _| {
         let (doc, holders, stranger, old) = leave_one_holder(sim).await;
-        edit(sim, holders[0], &[doc]).await;
+        assert_eq!(edit(sim, holders[0], &[doc]).await, 0);
         sim.world().note_destruction(holders[0]);
         [stranger, holders[0]].into_iter().for_each(|peer| sim.world().stop(peer, true));
         sim.world().peers[holders[0]].disk = old;

@@ -105,15 +105,17 @@ fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog(
         };
         join_all(streams.iter_mut().map(stream)).await;
 
-        assert_eq!(pressure(sim).waiting_for_loop, 0, "open: K64");
+        let backlog = pressure(sim).waiting_for_loop;
         sim.world().set_slice_cost(0, 0);
-        pass(sim, 1).await;
+        let until = sim.now() + 8 * SECOND;
+        join_all(streams.iter_mut().map(async |(_, editor)| while editor.hear(until).await {})).await;
         for (doc, Editor { ended, last_error, .. }) in streams {
             let saved = ended.iter().filter(|(.., outcome)| matches!(outcome, Outcome::Saved(_))).count();
             let is_told = last_error.is_some_and(|it| it.code == Code::RateLimited && it.retry_after_ms.is_some());
             assert!(saved > 0 && (saved == 100 || is_told), "{saved} were saved");
             assert_eq!(texts(ada, doc).await, vec!["So ".repeat(saved) + TERMS; 3]);
         }
+        assert_eq!(backlog, 0, "open: K64");
     });
 }
 
