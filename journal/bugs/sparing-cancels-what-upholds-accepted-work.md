@@ -24,7 +24,7 @@
 - **Found by** the tester of the fixes.
 - **Showed:** after Kim had taken back an agent and then herself, a sparing sweep of her took a run of the agent's that a plain one left. After her undo and her restore, it took accepted work, as it had before.
 - **Cause:** the plan left out her steps that stood cancelled. So it took them to be revived, although the sweep holds them.
-- **Fix:** they count as cancelled from the start. That tester's random histories then showed, once in 1,500, a revert that was revived because the sweep held a restore that had cancelled it. The sweep now holds such a revert too. Four times in 3,000 it left a passage that only her own revert had held, which it now takes.
-- **Tests:** `fixes_sparing_sweep_takes_an_uninvolved_authors_edit.py`, `fixes_sparing_sweep_takes_accepted_work_after_a_restore.py`, and the last two stories of the first script.
+- **Fix:** they count as cancelled from the start. That tester's random histories then showed, once in 1,500, a revert that was revived because the sweep held a restore that had cancelled it. The sweep now holds such a revert too. Four times in 3,000 it left a passage that only her own revert had held, which it now takes. Once it brought back a run that her take-back had only found, which it now holds.
+- **Tests:** `fixes_sparing_sweep_takes_an_uninvolved_authors_edit.py`, `fixes_sparing_sweep_takes_accepted_work_after_a_restore.py`, and the last three stories of the first script.
 - **Open:** a peer of 0.5.0 spares no step, also when it resumes an upgraded peer's sweep. Only a name that it refuses would stop it, and then no document whose replica it is could be swept or restored during an upgrade.
   The steps for upgrading say to wait. `fixes_old_peer_resumes_a_sparing_sweep_and_takes_accepted_work.py` shows it.

@@ -98,6 +98,15 @@ def a_take_back_beside_her_own_revert(doc: str, kim: str) -> str:
     return run
 
 
+def a_take_back_that_found_a_run(doc: str, kim: str) -> str:
+    max_, run = token("max"), write(doc, BOT, ("30", "45"))
+    write(doc, max_, ("post", "mail"))
+    for revert in {"run": run}, {"author": "max"}, {"run": run}:
+        ok(a, max_, doc + "/reverts", revert)
+    ok(a, kim, doc + "/reverts", {"author": "max"})
+    return run
+
+
 def is_wrong(story: Callable[[str, str], str], notice: str, is_sweep: bool) -> bool:
     name, doc = f"kim{next(NAMES)}", new(a, LEE, FIRST)[0]
     run = f"{doc}/runs/{story(doc, token(name))}"
@@ -132,6 +141,7 @@ STORIES = [
     (a_take_back_that_cancels_a_revert, "mail"),
     (a_restore, "mail"),
     (three_restores, "mail"),
+    (a_take_back_that_found_a_run, "post"),
     (a_take_back_beside_her_own_revert, "post"),
 ]
 verdict(sum(is_wrong(*story, is_sweep) for story in STORIES for is_sweep in (True, False)) > 0)

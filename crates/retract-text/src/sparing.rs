@@ -17,7 +17,7 @@ use crate::{Document, RunId};
 pub(crate) struct Sparing {
     /// Their steps that it does not cancel.
     pub standing: BTreeSet<RunIx>,
-    /// Others' steps that it keeps cancelled.
+    /// Others' steps that it keeps cancelled, and edits that it keeps out.
     pub held: Vec<Target>,
     /// Others' steps that it cancels.
     pub cancelled: Vec<Target>,
@@ -102,12 +102,13 @@ impl Document {
                 standing.remove(&step);
             }
         }
-        // What is held here cancels nothing, so the steps that it would have kept cancelled are held as well.
+        // What is held here cancels nothing, so the steps and edits that it would have kept out are held as well.
         let [mut rest, revived] = view.turned_without(history, &[], &steps.iter().chain(&found).copied().collect());
         let [_, also_revived] = view.turned_without(history, &held, &cancelled);
         let revived = BTreeSet::from_iter(revived);
-        for step in also_revived.into_iter().filter(|it| !revived.contains(it) && history.step_named(*it).is_some()) {
-            held.push((step, view.level(step)));
+        for target in also_revived.into_iter().filter(|&it| !revived.contains(&it) && !history.targets[it as usize].own)
+        {
+            held.push((target, view.level(target)));
             if upheld.loses(&held, &cancelled) {
                 held.pop();
             }
