@@ -133,7 +133,7 @@ pub struct Member {
     pub release: Release,
     /// Where a server ran before it lately moved, the latest last. If this life is a twin's, the original is at one of them.
     pub former_addresses: Vec<String>,
-    /// The mark of the key that it last ran under, its [`Backups`], and then the fields of later releases, which
+    /// The mark of the key that it last ran under, its `Backups`, and then the fields of later releases, which
     /// this one stores and passes on unread.
     pub more: Vec<u8>,
 }
