@@ -120,12 +120,16 @@ impl Document {
         let restored = BTreeSet::from_iter(restores.flat_map(|step| history.targets_beneath(step)));
         rest.retain(|it| {
             let Target { run, own, .. } = history.targets[*it as usize];
-            !own && !gone.contains(it) && !restored.contains(it) && !theirs.contains(&history.run(run).id)
+            let is_cancelled = gone.contains(it) && history.step_named(*it).is_some();
+            !own && !is_cancelled && !restored.contains(it) && !theirs.contains(&history.run(run).id)
         });
         let others = Vec::from_iter(rest.iter().filter_map(|&it| history.step_named(it).filter(|_| !upheld.has(it))));
         upheld.cancel(&others, &held, &mut cancelled);
+        let [gone, lifted] = view.turned_without(history, &held, &cancelled).map(BTreeSet::from_iter);
+        rest.retain(|it| !gone.contains(it));
+        // What a plain take-back keeps out stays out.
+        rest.extend(lifted.difference(&revived).filter(|&&it| !theirs.contains(&history.run(target_of(it).run).id)));
         let edits = rest.into_iter().filter(|&it| history.step_named(it).is_none()).map(target_of);
-        let [_, lifted] = view.turned_without(history, &held, &cancelled).map(BTreeSet::from_iter);
         Sparing {
             standing,
             held: BTreeMap::from_iter(held).into_keys().map(target_of).collect(),
@@ -147,8 +151,10 @@ impl Document {
     /// The steps in an author's work that accepted work cannot do without, as the undo that brought it back. Each has the
     /// runs and steps of others that a take-back names in its place.
     pub fn upholding_accepted(&self, work: &[RunId]) -> BTreeMap<RunId, Vec<RunId>> {
-        let (Sparing { standing, cancelled, edits, .. }, history) = (self.sparing(work), &self.history);
-        let named = BTreeSet::from_iter(edits.iter().chain(&cancelled).map(|it| history.run(it.run).id));
+        let (Sparing { standing, cancelled, edits, held }, history) = (self.sparing(work), &self.history);
+        let kept_out = held.iter().filter(|it| it.edits.is_empty() && !self.is_step(history.run(it.run).id));
+        let named =
+            BTreeSet::from_iter(edits.iter().chain(&cancelled).chain(kept_out).map(|it| history.run(it.run).id));
         let in_place_of = |step| self.beneath(step).into_iter().filter(|it| named.contains(it)).collect();
         standing.into_iter().map(|step| history.run(step).id).map(|step| (step, in_place_of(step))).collect()
     }
