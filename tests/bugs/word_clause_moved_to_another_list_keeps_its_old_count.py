@@ -3,15 +3,9 @@ of sequence, and if it moves up, every clause of its old list gets another numbe
 
 # open: clients3-11
 
+from _lists import LISTS, part
 from _peers import verdict
-from _word import LEVELS, Doc, clause, control, p, settled, word_file
-
-LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
-LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))
-
-
-def part(num, *titles):
-    return [clause(it, level=int(it[0].islower()), num=num) for it in titles]
+from _word import Doc, control, p, settled, word_file
 
 
 def moved(what, **where):

@@ -1,25 +1,9 @@
 """A clause is moved by name into another automatic list. The section break that its last paragraph holds is deleted, so a
 landscape schedule turns upright, with no warning. Its own paragraph format goes too. In the control it moves within its list."""
 
-from _peers import ok, token, verdict
-from _word import BODY, LEVELS, Doc, P, clause, control, p, parts, word_file
-
-LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
-LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))
-BOT, LEE = token("bot", "agent"), token("lee")
-
-
-def part(num, *titles):
-    return [clause(it, level=int(it[0].islower()), num=num) for it in titles]
-
-
-def edit(doc, who, edit):
-    return ok(P, who, doc.path + "/edits", {"edits": [edit]})["run"]
-
-
-def move(what, before):
-    return {"move": {"clause": what}, "before": {"clause": before}}
-
+from _lists import LISTS, move, part
+from _peers import verdict
+from _word import BODY, Doc, control, p, parts, word_file
 
 OWN = '<w:numPr><w:ilvl w:val="0"/><w:numId w:val="2"/></w:numPr><w:jc w:val="center"/>'
 OWN += '<w:sectPr><w:pgSz w:w="16838" w:h="11906" w:orient="landscape"/></w:sectPr>'

@@ -1,24 +1,9 @@
 """Lee adds a sub-clause. An agent moves its clause into another automatic list. The revert of the addition leaves an empty
 numbered paragraph, so every later number is one too high. In the control the clause moves within its list."""
 
-from _peers import ok, token, verdict
-from _word import LEVELS, Doc, P, clause, control, p, word_file
-
-LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
-LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))
-BOT, LEE = token("bot", "agent"), token("lee")
-
-
-def part(num, *titles):
-    return [clause(it, level=int(it[0].islower()), num=num) for it in titles]
-
-
-def edit(doc, who, edit):
-    return ok(P, who, doc.path + "/edits", {"edits": [edit]})["run"]
-
-
-def move(what, before):
-    return {"move": {"clause": what}, "before": {"clause": before}}
+from _lists import BOT, LEE, LISTS, edit, move, part
+from _peers import verdict
+from _word import Doc, control, p, word_file
 
 
 def story(target):

@@ -3,24 +3,9 @@ the sub-clause under another clause, with an empty report. One list only. In the
 
 # open: fixes3-5
 
-from _peers import ok, token, verdict
-from _word import LEVELS, Doc, P, clause, control, word_file
-
-LISTS = "".join(f'<w:abstractNum w:abstractNumId="{n}">{LEVELS}</w:abstractNum>' for n in (1, 2))
-LISTS += "".join(f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>' for n in (1, 2))
-BOT, LEE = token("bot", "agent"), token("lee")
-
-
-def part(num, *titles):
-    return [clause(it, level=int(it[0].islower()), num=num) for it in titles]
-
-
-def edit(doc, who, edit):
-    return ok(P, who, doc.path + "/edits", {"edits": [edit]})["run"]
-
-
-def move(what, before):
-    return {"move": {"clause": what}, "before": {"clause": before}}
+from _lists import BOT, LEE, edit, move, part
+from _peers import verdict
+from _word import Doc, control, word_file
 
 
 def story(after):
