@@ -1,5 +1,7 @@
 # What the fixes since e710879b cost
 
+[Speed](../docs/speed.md) has the last comparison, with `603d3d4c`. These are the earlier ones.
+
 `e710879b` and `eeee4b6d` ran in turn, three times each with no warm-up, on an otherwise idle machine with 32 AMD EPYC cores.
 The big revert ran on a core of its own, beside the load. **The load is about as it was. A long typed history takes a third more disk, and nearly half as long again to open.**
 
@@ -35,3 +37,18 @@ No request of a load failed, and no text was wrong. Making the documents took 11
 It has also failed once on `e710879b`, where the message was not kept.
 
 An earlier comparison with `3f8bcab4` was cut off by too short a time limit. Its local edits ran at 332,000, 367,000 and 342,000 a second, straight after a load, against 452,000, 378,000 and 443,000 without one.
+
+## The load alone, at 8d93b2f6
+
+The same method, without the big revert, on a quiet host.
+
+| Each run | e710879b | 8d93b2f6 |
+| --- | --- | --- |
+| Keystroke p50, ms | 15, 13, 14 | 16, 17, 16 |
+| Keystroke p99, ms | 68, 42, 54 | 76, 63, 64 |
+| Agent's edit p99, ms | 69, 50, 54 | 83, 68, 74 |
+| Revert p50, ms | 120, 92, 98 | 121, 106, 99 |
+| The slowest revert, ms | 297, 238, 330 | 274, 215, 264 |
+| The busiest peer's core, % | 75, 71, 76 | 81, 84, 80 |
+
+So the busiest peer has less room than it had, which is the likely reason why `603d3d4c` suffers more from a crowded host. No fix was measured by itself.
