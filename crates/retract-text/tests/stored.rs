@@ -3,7 +3,7 @@
 //! `format-1.snapshot` has text of each width, a keyed change of three edits, covers, an inherited cover, a keep, a
 //! retyped letter, a forked run, Ctrl-Z, an attribute, closed runs, a revert, and more than one block of hashes.
 //! `format-2.snapshot` has as much, with claims, soft spaces, releases, a move and a settlement.
-//! `rules-2.snapshot` ends in an open run that release 099a588 planned.
+//! `rules-2.snapshot` ends in an open run that release 099a588 planned, and `rules-5.snapshot` in the same of 492499d6.
 
 use retract_text::{Document, Edit, Error, Key, Signature, Splice, Step, Unit, Version};
 
@@ -60,11 +60,16 @@ fn one_of_format_2_has_the_same_text_and_changes_and_its_settlement_and_revert_c
 
 #[test]
 fn edits_that_earlier_rules_planned_are_recognised_when_they_are_sent_again() {
+    send_again(include_bytes!("rules-2.snapshot"));
+    send_again(include_bytes!("rules-5.snapshot"));
+}
+
+fn send_again(snapshot: &[u8]) {
     let (data, law) = ("Data. Keep backups.\n", "Law. English law governs.\n");
     let keys = [(14, 1, ""), (14, 0, "5"), (13, 2, "9"), (14, 0, "0")];
     let moves = [(22, 20, ""), (0, 0, data), (0, 0, law), (68, 26, "")];
     let sent = [&keys[..], &moves, &[(0, 0, "A"), (1, 0, " ")]].concat();
-    let mut document = Document::load(include_bytes!("rules-2.snapshot")).unwrap();
+    let mut document = Document::load(snapshot).unwrap();
     let changes = document.next_changes(&mut document.backlog(&[]), usize::MAX);
     let (before, held) = changes.split_at(changes.len() - sent.len());
     let mut earlier = Document::new();

@@ -6,7 +6,7 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 
 /// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
-pub(crate) const RULES: u32 = 5;
+pub(crate) const RULES: u32 = 6;
 
 /// The rules of [`crate::words`], under which an edit stores only its splice.
 pub(crate) const WORD_RULES: u32 = 4;
@@ -69,6 +69,11 @@ impl Opening {
     /// Whether this release plans the run's edits as the one that opened it did.
     pub fn has_present_rules(&self) -> bool {
         self.rules == rules_for(self.role)
+    }
+
+    /// Whether a server mends the words and lines that a race with this run forms. Older text stays as it read.
+    pub fn has_races_mended(&self) -> bool {
+        self.rules >= 5
     }
 
     pub fn write(&self, out: &mut impl Sink) {

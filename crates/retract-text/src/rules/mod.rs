@@ -2,7 +2,7 @@
 //!
 //! The result goes into the change, so these rules can improve without replicas disagreeing about stored history. It
 //! must depend only on that text and its history, never on how this replica happens to store them: a retry on another
-//! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
+//! replica has to build the same bytes. Raise `RULES` in `change/opening.rs` with any change to the result.
 
 mod attempt;
 mod bearing;

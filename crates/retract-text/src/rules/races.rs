@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use super::{deleted, possible_scraps_of};
-use crate::change::{RULES, Role};
+use crate::change::Role;
 use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::edit::Footing;
 use crate::history::History;
@@ -78,7 +78,7 @@ impl View<'_> {
     /// Each letter that a hop deleted, with the one that it wrote for it. Stored text of other rules stays as it read.
     fn rewritten_by(self, op: Op) -> Option<Vec<(Slot, Slot)>> {
         let (history, new) = (self.history, self.history.written(op.into()));
-        (self.is_upkeep(op) && matches!(history.run_of(op.chain).opening.rules, 3 | RULES)).then_some(())?;
+        (self.is_upkeep(op) && matches!(history.run_of(op.chain).opening.rules, 3 | 5..)).then_some(())?;
         let old: Vec<Slot> = self.deleted_by(op).into_iter().flat_map(Slots::each).collect();
         let is_same = old.iter().map(|&slot| history.char(slot)).eq(new.each().map(|slot| history.char(slot)));
         (is_same && !old.is_empty()).then(|| old.into_iter().zip(new.each()).collect())

@@ -153,7 +153,7 @@ impl View<'_> {
         let joint = Joint::at(self, offset)?;
         let edits = joint.edits();
         // Text that earlier rules left joined stays as it read.
-        let is_new = |op: Op| history.run_of(op.chain).opening.rules == crate::change::RULES;
+        let is_new = |op: Op| history.run_of(op.chain).opening.has_races_mended();
         edits.iter().chain([&racer]).find(|&&op| is_new(op))?;
         (!joint.was_one_line(&past, [When::After(one(racer))].into_iter())).then_some(())?;
         let mut operation = joint.parting();

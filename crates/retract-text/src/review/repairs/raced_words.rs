@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use super::strip::{gap_start, is_wordless, words_at};
 use super::{Decided, Repairer, SEAM_STEPS, Turn};
-use crate::change::{RULES, Role};
+use crate::change::Role;
 use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Ops, Slots, Target};
 use crate::review::choices::Decision;
@@ -29,7 +29,7 @@ impl View<'_> {
         let Some(turned) = affords(SEAM_STEPS).then(|| turn.edits(history)) else { return };
         let mut repairer = Repairer::new(self, turn, &turned, Decided::default());
         // What earlier rules formed stays as it read.
-        let is_new = |chain| history.run_of(chain).opening.rules == RULES;
+        let is_new = |chain| history.run_of(chain).opening.has_races_mended();
         let mut judged = BTreeSet::new();
         for &racer in racers.iter().filter(|racer| is_new(racer.chain) || is_new(step.chain)) {
             let first = Op { chain: racer.chain, seq: racer.start };
