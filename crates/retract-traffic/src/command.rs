@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use rayon::prelude::*;
 
-use crate::{FaultKind, Ingredient, NewEngine, Story, Tally, Vocabulary, tell, trial, try_seed};
+use crate::{FaultKind, Ingredient, NewEngine, Story, Tally, Vocabulary, failures, tell, try_seed};
 
 /// With `--reverts`, stories are counted in batches, so that a total does not depend on the number of threads.
 const BATCH: u64 = 240;
@@ -36,6 +36,9 @@ pub struct Count {
     /// The first story's seed. The others count up from it.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Plays the stories of just these seeds.
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["reverts", "stories", "seed"])]
+    seeds: Vec<u64>,
     /// Only these ingredients, or with no value none of them. The default is all.
     #[arg(long, num_args = 0.., value_delimiter = ',')]
     with: Option<Vec<Ingredient>>,
@@ -63,9 +66,12 @@ impl Command {
             Self::Count(options) => count(engine, &options)?,
             Self::Play { story } => {
                 let story: Story = read(&story)?.parse()?;
-                let outcome = trial(engine, &story);
-                print!("{}", outcome.as_ref().map_or_else(ToString::to_string, |_| tell(engine, &story)));
-                outcome.is_ok()
+                let all = failures(engine, &story);
+                all.iter().for_each(|failure| print!("{failure}"));
+                if all.is_empty() {
+                    print!("{}", tell(engine, &story));
+                }
+                all.is_empty()
             }
         };
         Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -88,17 +94,22 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
 
     rayon::ThreadPoolBuilder::new().num_threads(options.threads.into()).build_global()?;
 
-    let mut tally = Tally::default();
-    while options.stories.map_or(tally.counts.tangled < options.reverts, |stories| (tally.stories as u64) < stories) {
+    let mut tally = Tally::of(engine, vocabulary, ingredients, options.seeds.iter().copied());
+    let wants_more = |tally: &Tally| {
+        options.stories.map_or(tally.counts.tangled < options.reverts, |stories| (tally.stories as u64) < stories)
+    };
+    while options.seeds.is_empty() && wants_more(&tally) {
         let done = tally.stories as u64;
         let seeds = (done..options.stories.unwrap_or(done + BATCH)).map(|story| options.seed.wrapping_add(story));
         tally = tally.merge(Tally::of(engine, vocabulary, ingredients, seeds));
     }
     let shown = tally.faults.iter().filter(|(kind, _)| options.kind.is_empty() || options.kind.contains(kind));
-    let shrink = |&seed: &u64| {
-        Some(format!("# seed {seed}\n{}", try_seed(engine, vocabulary, ingredients, seed).1?.shrunk(engine)))
-    };
-    let shortest = |(_, seeds): (_, &Vec<u64>)| {
+    let shortest = |(&kind, seeds): (_, &Vec<u64>)| {
+        let shrink = |&seed: &u64| {
+            let failure =
+                try_seed(engine, vocabulary, ingredients, seed).1.into_iter().find(|it| it.fault.kind == kind);
+            Some(format!("# seed {seed}\n{}", failure?.shrunk(engine)))
+        };
         let mut cases: Vec<_> = seeds.par_iter().take(options.cases * SHRUNK_PER_CASE).filter_map(shrink).collect();
         cases.sort_by_key(String::len);
         cases.truncate(options.cases);

@@ -21,6 +21,8 @@ pub type NewEngine<'a> = &'a (dyn Fn() -> Box<dyn Engine> + Sync);
 pub trait Engine {
     /// The same changes and replicas, for trying something without touching these.
     fn copy(&self) -> Box<dyn Engine>;
+    /// Gives the runs to come other names. Names break ties between racing edits.
+    fn rename(&mut self, _names: u64) {}
     /// Makes the next change on a replica, which then holds it. It gets its number even if it changes nothing.
     fn make(&mut self, peer: Peer, request: &Request) -> Result<(), Refusal>;
     /// Gives a replica a change that it lacks. It holds all that the change's author saw.

@@ -31,4 +31,4 @@ pub use pen::{Move, Pen, Vocabulary, Way};
 pub use product::{Product, signature};
 pub use story::Story;
 pub use tally::{Counts, Tally, try_seed};
-pub use trial::{Failure, tell, trial};
+pub use trial::{Failure, failures, renamings, tell, trial};

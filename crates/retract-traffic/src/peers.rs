@@ -8,7 +8,7 @@ pub(crate) const PEERS: usize = 3;
 pub(crate) const REVIEWER: Peer = 2;
 pub(crate) const SECOND_REVIEWER: Peer = 3;
 /// It stays empty, so that a copy can give it the story's changes in another order.
-const LATECOMER: Peer = 4;
+pub(crate) const LATECOMER: Peer = 4;
 
 pub(crate) struct Peers {
     pub(crate) engine: Box<dyn Engine>,
@@ -56,8 +56,26 @@ impl Peers {
         if is_news { self.engine.reconcile(0..PEERS) } else { Ok(()) }
     }
 
-    /// The text if a reviewer who held only the first `seen` changes asked for this, and the others arrived afterwards.
-    pub(crate) fn raced(&self, review: &Request, seen: usize) -> Result<String, Refusal> {
+    /// A copy on which the reviewer has made a request, of which the second reviewer has not heard.
+    pub(crate) fn unheard(&self, request: &Request) -> Result<(Self, ChangeNo), Refusal> {
+        let mut alone = self.clone();
+        alone.engine.mirror(REVIEWER, SECOND_REVIEWER);
+        let made = alone.make(REVIEWER, request)?;
+        Ok((alone, made))
+    }
+
+    /// A copy on which the second reviewer makes a request before hearing of the `first`, and then both hear of both.
+    pub(crate) fn racing(&self, first: ChangeNo, request: &Request) -> Result<Self, Refusal> {
+        let mut both = self.clone();
+        let second = both.make(SECOND_REVIEWER, request)?;
+        both.engine.receive(REVIEWER, second)?;
+        both.engine.receive(SECOND_REVIEWER, first)?;
+        both.engine.reconcile(REVIEWER..SECOND_REVIEWER + 1)?;
+        Ok(both)
+    }
+
+    /// The engine if the latecomer, who held only the first `seen` changes, asked for this, and the others arrived afterwards.
+    pub(crate) fn raced(&self, review: &Request, seen: usize) -> Result<Box<dyn Engine>, Refusal> {
         let mut copy = self.engine.copy();
         for change in 0..self.made() {
             if change == seen {
@@ -66,6 +84,6 @@ impl Peers {
             copy.receive(LATECOMER, change)?;
         }
         copy.reconcile(LATECOMER..LATECOMER + 1)?;
-        Ok(copy.text(LATECOMER))
+        Ok(copy)
     }
 }

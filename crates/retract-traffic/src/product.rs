@@ -133,6 +133,10 @@ impl Engine for Product {
         Box::new(self.clone())
     }
 
+    fn rename(&mut self, names: u64) {
+        self.runs = names << 32;
+    }
+
     fn make(&mut self, peer: Peer, request: &Request) -> Result<(), Refusal> {
         self.runs += u64::from(matches!(request, Request::Open { .. }));
         let mut replica = std::mem::take(&mut self.replicas[peer]);

@@ -1,6 +1,8 @@
 use retract_traffic::FaultKind::{self, *};
 use retract_traffic::trace::Trace;
-use retract_traffic::{Counts, Ingredient, NewEngine, Pen, Product, Tally, Vocabulary, tell, trial, try_seed};
+use retract_traffic::{
+    Counts, Ingredient, NewEngine, Pen, Product, Tally, Vocabulary, renamings, tell, trial, try_seed,
+};
 
 const ENGINE: NewEngine = &Product::boxed;
 
@@ -9,16 +11,18 @@ const ENGINE: NewEngine = &Product::boxed;
 type Open = [(FaultKind, &'static [u64])];
 
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
-const OPEN_IN_TURN: &Open = &[];
-const OPEN_IN_ALL: &Open = &[(WordFormed, &[23]), (TypingMatters, &[31]), (ChoiceWrong, &[2]), (Intrudes, &[27])];
+const OPEN_IN_TURN: &Open = &[(Silent, &[10, 15, 36, 125]), (TwiceDiffers, &[24])];
+const OPEN_IN_ALL: &Open =
+    &[(WordFormed, &[23]), (OriginalMissing, &[27]), (TypingMatters, &[31]), (Silent, &[31]), (ChoiceForms, &[23])];
 
 fn no_new_fault_with(ingredients: &[Ingredient], stories: u64, open: &Open) -> Counts {
     let vocabulary = Vocabulary::built_in();
     let tally = Tally::of(ENGINE, &vocabulary, ingredients, 0..stories);
     let is_open = |kind, seed| open.iter().any(|(known, seeds)| known == kind && seeds.contains(seed));
     let mut faults = tally.faults.iter().flat_map(|(kind, seeds)| seeds.iter().map(move |seed| (kind, seed)));
-    if let Some((_, &seed)) = faults.find(|&(kind, seed)| !is_open(kind, seed)) {
-        panic!("{tally}\n{}", try_seed(ENGINE, &vocabulary, ingredients, seed).1.unwrap().shrunk(ENGINE));
+    if let Some((&kind, &seed)) = faults.find(|&(kind, seed)| !is_open(kind, seed)) {
+        let failure = try_seed(ENGINE, &vocabulary, ingredients, seed).1.into_iter().find(|it| it.fault.kind == kind);
+        panic!("{tally}\n{}", failure.unwrap().shrunk(ENGINE));
     }
     for (kind, seeds) in open {
         assert_eq!(tally.faults.get(kind).map_or(&[][..], Vec::as_slice), *seeds, "an open seed passes");
@@ -69,11 +73,13 @@ fn what_is_tried_beside_a_story_leaves_it_as_it_is() {
 fn the_stories_that_once_failed_keep_the_rules_and_end_in_their_text() {
     for told in include_str!("stories.txt").split("\n\n") {
         let story = told.parse().unwrap();
-        let found = trial(ENGINE, &story).err();
+        // A story with a race was told with its ties falling one way.
+        let as_told = renamings(ENGINE).find(|it| tell(it, &story).lines().last() == told.lines().last());
+        let engine = as_told.unwrap_or_else(|| panic!("{told}\nis now\n{}", tell(ENGINE, &story)));
+        let found = trial(&engine, &story).err();
         let open = told.lines().find_map(|line| line.strip_prefix("# open: "));
         let kind = found.as_ref().map(|failure| format!("{:?}", failure.fault.kind));
         assert_eq!(kind.as_deref(), open, "{}", found.map_or(told.to_owned(), |failure| failure.to_string()));
-        assert_eq!(tell(ENGINE, &story).lines().last(), told.lines().last(), "{told}");
     }
 }
 

@@ -55,18 +55,6 @@ revert agent1
 
 #[test]
 #[should_panic(expected = "! OriginalMissing")]
-fn a_hyphen_before_a_long_replacement_does_not_keep_its_original_away() {
-    play(
-        r#"text "Place. Prefer belief.\n"
-bot1 quote "[belief|design 843 restore target]"
-kim2 backspace "Prefer[ |-]"
-revert bot1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! OriginalMissing")]
 fn a_separate_cut_just_before_a_replacement_is_no_part_of_it() {
     play(
         r#"text "Apply. Undue 526.\n"

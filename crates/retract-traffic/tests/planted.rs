@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use retract_traffic::FaultKind::{self, *};
 use retract_traffic::engine::{ChangeNo, Choice, Engine, Kept, Passage, Peer, Refusal, Request, Revert, Settlement};
-use retract_traffic::{Product, trial};
+use retract_traffic::{Product, failures, trial};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 enum Plant {
     /// After a revert, the text has the second piece for the first.
     Shows(&'static str, &'static str),
@@ -18,6 +18,11 @@ enum Plant {
     SecondReviewerStrays,
     ReportsNothing,
     ListsNoPlaces,
+    /// Reports and places are both empty.
+    TellsNothing,
+    /// The text has the second piece for the first, once the requests pass a test.
+    After(fn(&[(Peer, Request)]) -> bool, &'static str, &'static str),
+    MarksNothing,
 }
 
 struct Planted {
@@ -73,6 +78,7 @@ impl Engine for Planted {
         let is_reviewed = self.made.iter().any(|(_, it)| matches!(it, Request::Revert(_)));
         match self.plant {
             Plant::Shows(right, wrong) if is_reviewed => self.engine.text(peer).replace(right, wrong),
+            Plant::After(test, right, wrong) if test(&self.made) => self.engine.text(peer).replace(right, wrong),
             _ => self.engine.text(peer),
         }
     }
@@ -82,26 +88,37 @@ impl Engine for Planted {
     }
 
     fn kept(&self, peer: Peer, review: ChangeNo) -> Result<Vec<Kept>, Refusal> {
-        if self.plant == Plant::ReportsNothing { Ok(Vec::new()) } else { self.engine.kept(peer, review) }
+        if matches!(self.plant, Plant::ReportsNothing | Plant::TellsNothing) {
+            Ok(Vec::new())
+        } else {
+            self.engine.kept(peer, review)
+        }
     }
 
     fn places(&self, peer: Peer) -> Option<Vec<Kept>> {
-        if self.plant == Plant::ListsNoPlaces { Some(Vec::new()) } else { self.engine.places(peer) }
+        if matches!(self.plant, Plant::ListsNoPlaces | Plant::TellsNothing) {
+            Some(Vec::new())
+        } else {
+            self.engine.places(peer)
+        }
     }
 
     fn merged(&self, peer: Peer) -> Vec<Range<usize>> {
-        self.engine.merged(peer)
+        if matches!(self.plant, Plant::MarksNothing) { Vec::new() } else { self.engine.merged(peer) }
     }
 
     fn preview(&self, peer: Peer, revert: &Revert) -> Result<Option<String>, Refusal> {
         let plain = Revert { choice: Choice::Exact, ..revert.clone() };
-        self.engine.preview(peer, &if self.plant == Plant::PreviewIgnoresChoices { plain } else { self.chosen(revert) })
+        self.engine.preview(
+            peer,
+            &if matches!(self.plant, Plant::PreviewIgnoresChoices) { plain } else { self.chosen(revert) },
+        )
     }
 
     fn settlements(&self, peer: Peer) -> Vec<Settlement> {
         let misread = |it: Settlement| Settlement { reads: format!("{} at once", it.reads), ..it };
         let all = self.engine.settlements(peer);
-        if self.plant == Plant::SettlementMisleads { all.into_iter().map(misread).collect() } else { all }
+        if matches!(self.plant, Plant::SettlementMisleads) { all.into_iter().map(misread).collect() } else { all }
     }
 }
 
@@ -110,7 +127,9 @@ fn bites(steps: &str, plant: Plant, kind: FaultKind) {
     let story = story.replace(" / ", "\n").parse().unwrap();
     trial(&Product::boxed, &story).unwrap_or_else(|failure| panic!("with nothing planted:\n{failure}"));
     let planted = || Box::new(Planted { engine: Product::boxed(), plant, made: Vec::new() }) as Box<dyn Engine>;
-    let failure = trial(&planted, &story).err().unwrap_or_else(|| panic!("{plant:?} goes unnoticed"));
+    let all = failures(&planted, &story);
+    let failure = all.iter().find(|it| !kind.is_breach() || it.fault.kind == kind);
+    let failure = failure.unwrap_or_else(|| panic!("{plant:?} goes unnoticed"));
     assert_eq!(failure.fault.kind, kind, "{plant:?}:\n{failure}");
 }
 
@@ -161,6 +180,60 @@ fn a_revert_that_goes_wrong_only_in_the_middle_of_a_word_is_noticed() {
     let story = r#"agent1 quote "[30|60]" / lee1 select "[extra|included]" / meanwhile 3 revert agent1"#;
     bites(story, Plant::Shows("is includ.", "is  includ."), EditDiffers);
     bites(story, Plant::Shows("is inclu.", "is inclux."), WordFormed);
+}
+
+#[test]
+fn a_hidden_letter_an_untold_departure_and_an_unmarked_word_break_the_first_rule() {
+    bites(STRANDS, Plant::Shows(" valid", ""), LetterHidden);
+    let ending = r#"agent1 quote "[30|60]" / lee1 select "extra[|s]" / revert agent1"#;
+    bites(ending, Plant::Shows("extras", "extra"), LetterHidden);
+    bites(HOLDS, Plant::TellsNothing, Silent);
+    bites(r#"agent1 quote "[30|60]" / lee1 select "[60|45]" / revert agent1"#, Plant::TellsNothing, Silent);
+    bites(r#"agent1 quote "[| 60] days" / lee1 select "60[|5]" / revert agent1"#, Plant::TellsNothing, Silent);
+    bites(r#"split / lee1 select "extra[|s]" / kim1 select "[|non]extra" / heal"#, Plant::MarksNothing, Unmarked);
+}
+
+fn count(made: &[(Peer, Request)], test: fn(&Request) -> bool) -> usize {
+    made.iter().filter(|(_, it)| test(it)).count()
+}
+
+#[test]
+fn an_inexact_undo_or_redo_and_a_revert_that_counts_twice_break_the_second_rule() {
+    let undone = |made: &[_]| count(made, |it| matches!(it, Request::Undo(_) | Request::CtrlZ { redo: true, .. })) > 0;
+    bites(HOLDS, Plant::After(undone, "extra.", "extra"), UndoInexact);
+    bites(r#"lee1 select "[30|60]" / lee1 ctrl-z / lee1 redo"#, Plant::After(undone, "extra.", "extra"), UndoInexact);
+    let twice = |made: &[_]| count(made, |it| matches!(it, Request::Revert(_))) > 1;
+    bites(HOLDS, Plant::After(twice, "extra.", "extra"), TwiceDiffers);
+}
+
+#[test]
+fn a_choice_or_a_settlement_that_forms_a_word_breaks_the_third_rule() {
+    let decided = |made: &[(Peer, Request)]| {
+        matches!(made.last(), Some((_, Request::Settle(_) | Request::Revert(Revert { choice: Choice::Original, .. }))))
+    };
+    for tried in ["choices", "settling"] {
+        bites(&format!("try {tried} / {STRANDS}"), Plant::After(decided, "after", "aft"), ChoiceForms);
+    }
+}
+
+#[test]
+fn what_stays_or_stays_away_where_nobody_else_has_worked_breaks_the_fourth_rule() {
+    let story = r#"agent1 quote "[30|60]" "[invoice |]" / lee1 select "[after|from]" / revert agent1"#;
+    bites(story, Plant::Shows("30", "30 60"), Uncontested);
+    bites(story, Plant::Shows("30 ", ""), Uncontested);
+    bites(story, Plant::Shows("invoice ", ""), Uncontested);
+    bites(story, Plant::Shows("Tax is", "Tax"), Uncontested);
+    let withdrawn = r#"agent1 quote "[30|60]" / lee1 select "[60|45]" / lee1 ctrl-z / revert agent1"#;
+    bites(withdrawn, Plant::Shows("30", "60"), Uncontested);
+}
+
+#[test]
+fn the_four_rules_are_still_judged_after_another_fault() {
+    // The first revert is unreported, and only the second lets a letter stay in silence.
+    let strands = r#"agent1 quote "days[| or two full weeks]" / lee1 select "two[| more]" / revert agent1"#;
+    let story = format!(r#"{strands} / bot1 quote "[extra|due]" / lee1 select "[|over]due" / revert bot1"#);
+    bites(&story, Plant::TellsNothing, Unreported);
+    bites(&story, Plant::TellsNothing, Silent);
 }
 
 /// The engine gets these wrong without any help, and the judge must say so.

@@ -70,7 +70,7 @@ fn follow(old: &[char], caret: usize, stretch: &[char], new: &[char]) -> Option<
         left + old[caret..].iter().zip(&new[at..]).take_while(|(a, b)| a == b).count()
     };
     let places = || (0..=new.len()).filter(|&at| new[..at].ends_with(stretch));
-    let best = places().max_by_key(|&at| likeness(at))?;
+    let best = places().max_by_key(|&at| (likeness(at), std::cmp::Reverse(at.abs_diff(caret))))?;
     let is_clear = places().all(|at| at == best || likeness(at) < likeness(best));
     Some((best, is_clear.then(|| likeness(best))))
 }
@@ -267,6 +267,9 @@ impl Player {
             pair.swap(0, 1);
         }
         let wanted = whole([&pair[0], &pair[1]]);
+        if page != wanted {
+            self.watch_garbled(&[spellings(&text), spellings(&wanted)].concat());
+        }
         require(page == wanted, FaultKind::Garbled, || format!("wanted {}", quoted(&spell(&wanted))))?;
 
         // Whoever worked on in their own replacement is entered first, since the other may have seen all of it. Else

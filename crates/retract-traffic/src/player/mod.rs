@@ -3,10 +3,12 @@
 mod edits;
 mod live;
 mod reviews;
+mod rules;
 mod sidelines;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use self::rules::Watch;
 use crate::engine::{ChangeNo, NewEngine, Refusal, Request, Settlement};
 use crate::judge::Memory;
 use crate::ledger::{Ledger, Set, View};
@@ -94,9 +96,16 @@ pub(crate) struct Player {
     pub(crate) trace: Trace,
     /// How many steps came before the first edits at one place that had no order, and whose ties may fall either way.
     pub(crate) calm_steps: Option<usize>,
-    pub(crate) counts: Counts,
-    /// The first one. It ends the story, since the ledger cannot follow a wrong text.
-    pub(crate) fault: Option<Fault>,
+    counts: Counts,
+    /// The first one, with the story so far. After it only the four rules are judged, which need no right text.
+    pub(crate) fault: Option<(Fault, Trace)>,
+    /// One that the present step has shown.
+    found: Option<Fault>,
+    /// What the story held at its first fault.
+    counted: Option<Counts>,
+    /// The ledger has lost track of the text, so nothing more is played.
+    pub(crate) has_ended: bool,
+    pub(crate) watch: Watch,
     /// The first fault that the ledger can follow. The story goes on, so that this hides no graver one.
     pub(crate) blemish: Option<Fault>,
 }
@@ -108,6 +117,7 @@ impl Player {
             peers.make(0, &Request::Create(text.to_owned())).and_then(|_| peers.deliver()).err().map(Fault::from);
         let (ledger, mut memory) = (Ledger::new(text), Memory::default());
         memory.note(&ledger, View::default(), text);
+        let watch = Watch::new(&ledger, text);
         Self {
             peers,
             ledger,
@@ -124,7 +134,11 @@ impl Player {
             trace: Trace::default(),
             calm_steps: None,
             counts: Counts::default(),
-            fault,
+            has_ended: fault.is_some(),
+            fault: fault.map(|fault| (fault, Trace::default())),
+            found: None,
+            counted: None,
+            watch,
             blemish: None,
         }
     }
@@ -138,6 +152,7 @@ impl Player {
     /// Plays a story without what is tried beside it.
     pub(crate) fn play_plainly(engine: NewEngine, story: &Story) -> Self {
         let mut player = Self::new(engine, &story.text);
+        player.watch.probes = false;
         for step in &story.steps {
             player.step(step);
             player.tries.retain(|each| !Ingredient::BESIDE.contains(each));
@@ -148,14 +163,21 @@ impl Player {
     /// Plays a story up to its first fault or blemish of a kind. Gives that, and the steps that it took.
     pub(crate) fn play_until(engine: NewEngine, story: &Story, kind: FaultKind) -> Option<(Fault, Trace)> {
         let mut player = Self::new(engine, &story.text);
+        player.watch.only(kind);
         for step in &story.steps {
             player.step(step);
-            let found = [player.fault.clone(), player.blemish.take()].into_iter().flatten().find(|it| it.kind == kind);
-            if found.is_some() || player.fault.is_some() {
+            let faults = [player.fault.clone().map(|(fault, _)| fault), player.blemish.take()].into_iter().flatten();
+            let breaches = player.watch.breaches.values().map(|(fault, _)| fault.clone());
+            let found = faults.chain(breaches).find(|it| it.kind == kind);
+            if found.is_some() || player.fault.is_some() && !kind.is_breach() {
                 return Some((found?, player.trace));
             }
         }
         None
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.counted.unwrap_or(self.counts)
     }
 
     pub(crate) fn text(&self, peer: usize) -> Vec<char> {
@@ -180,7 +202,7 @@ impl Player {
     }
 
     pub(crate) fn step(&mut self, step: &Step) -> bool {
-        if self.fault.is_some() {
+        if self.has_ended {
             return false;
         }
         let peer = match step.parts()[0] {
@@ -189,6 +211,9 @@ impl Player {
         };
         let outcome = catch_unwind(AssertUnwindSafe(|| {
             let played = self.ledger.has_room() && self.perform(step)?;
+            if played {
+                self.watch_step(step, peer)?;
+            }
             self.trace.texts.push(played.then(|| self.peers.text(peer)));
             Ok(played)
         }));
@@ -196,11 +221,21 @@ impl Player {
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             Err(Fault::new(FaultKind::Crashed, message.unwrap_or("a panic")))
         });
-        played.unwrap_or_else(|fault| {
+        let played = played.unwrap_or_else(|fault| {
             self.trace.texts.push((fault.kind != FaultKind::Crashed).then(|| self.peers.text(peer)));
-            self.fault = Some(fault);
+            self.fail(Err(fault));
+            self.has_ended = true;
             true
-        })
+        });
+        if let Some(fault) = self.found.take().filter(|_| self.fault.is_none()) {
+            (self.fault, self.counted) = (Some((fault, self.trace.clone())), Some(self.counts));
+        }
+        played
+    }
+
+    /// Keeps a fault after which the ledger still knows what everyone did.
+    fn fail(&mut self, outcome: Result<(), Fault>) {
+        self.found = self.found.take().or(outcome.err());
     }
 
     fn perform(&mut self, step: &Step) -> Played {
@@ -242,7 +277,7 @@ impl Player {
 
     /// Keeps a fault that need not end the story.
     fn go_on(&mut self, outcome: Result<(), Fault>) {
-        if let (None, Err(fault)) = (&self.blemish, outcome) {
+        if let (None, None, Err(fault)) = (&self.blemish, &self.found, outcome) {
             self.remark(format!("({:?} here)", fault.kind));
             self.blemish = Some(fault);
         }

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use super::{Played, Player, Reviewed, Stretch, peer_of, require};
-use crate::engine::{Choice, Kept, Refusal, Request, Revert};
+use crate::engine::{ChangeNo, Choice, Engine, Kept, Refusal, Request, Revert};
 use crate::judge::{Claim, judge};
 use crate::ledger::{Set, Target, has, members};
-use crate::peers::{PEERS, REVIEWER};
+use crate::peers::{LATECOMER, PEERS, REVIEWER};
 use crate::story::{Subject, quoted};
 use crate::words::{chars, spell};
 use crate::{Fault, FaultKind, Ingredient};
@@ -98,7 +98,7 @@ impl Player {
     fn review(&mut self, index: usize, review: &Request) -> Played {
         let target = self.reviewed[index].target;
         let raced = self.raced(review, target)?;
-        let before = (!self.tries.is_empty() && !self.is_typing).then(|| self.peers.clone());
+        let before = (!self.is_typing).then(|| self.peers.clone());
         let made = self.peers.make(REVIEWER, review)?;
         self.reviewed[index].reviews.push(made);
         self.ledger.flip(target, &mut self.views[REVIEWER]);
@@ -109,9 +109,11 @@ impl Player {
             return Ok(true);
         }
         self.examine(REVIEWER, self.ledger.held_by(&self.ledger.targets[target]))?;
-        for raced in raced {
+        for engine in raced {
+            let raced = engine.text(LATECOMER);
             let detail = || format!("raced, it gives {}", quoted(&raced));
-            require(raced == self.peers.text(REVIEWER), FaultKind::RaceMatters, detail)?;
+            self.fail(require(raced == self.peers.text(REVIEWER), FaultKind::RaceMatters, detail));
+            self.watch_race(&*engine)?;
         }
         if !self.apart {
             let reports = (0..PEERS).map(|peer| self.peers.engine.kept(peer, made)).collect::<Result<Vec<_>, _>>()?;
@@ -119,14 +121,13 @@ impl Player {
             require(are_same, FaultKind::ReplicasDiffer, || format!("{reports:?}"))?;
         }
         if let Some(before) = before {
-            let outcome = self.try_beside(&before, review, target);
-            self.go_on(outcome);
+            self.try_beside(&before, review, target);
         }
         Ok(true)
     }
 
     /// The texts if the reviewer had not seen the edits since the run's last, or with `mid-word` only half their keys.
-    fn raced(&self, review: &Request, target: usize) -> Result<Vec<String>, Refusal> {
+    fn raced(&self, review: &Request, target: usize) -> Result<Vec<Box<dyn Engine>>, Refusal> {
         let (seen, made) = (self.settled.max(self.runs[self.ledger.targets[target].run].ended), self.peers.made());
         let is_part = matches!(review, Request::Revert(Revert { passage: Some(_), .. }));
         if self.apart || self.is_typing || seen == made || is_part {
@@ -151,6 +152,14 @@ impl Player {
 
     /// Judges a peer's text and reports. A reviewer has just flipped the acts `flipped`.
     pub(super) fn examine(&mut self, peer: usize, flipped: Set) -> Played {
+        if self.fault.is_none() && self.found.is_none() {
+            let outcome = self.judge_text(peer, flipped);
+            self.fail(outcome);
+        }
+        Ok(true)
+    }
+
+    fn judge_text(&mut self, peer: usize, flipped: Set) -> Result<(), Fault> {
         let (text, view) = (self.peers.text(peer), self.views[peer]);
         let page = chars(&text);
         let verdict = judge(&self.ledger, view, &page);
@@ -175,7 +184,15 @@ impl Player {
             self.go_on(require(is_marked(both), FaultKind::RivalsJoined, detail));
         }
         self.go_on(spacing);
-        Ok(true)
+        Ok(())
+    }
+
+    /// The latest revert or undo that a peer holds, of each thing that was taken back.
+    pub(super) fn latest_reviews(&self, peer: usize) -> impl Iterator<Item = ChangeNo> {
+        self.reviewed.iter().filter_map(move |each| {
+            let heard = (self.ledger.targets[each.target].flips & self.views[peer].flips).count_ones() as usize;
+            each.reviews[..heard].last().copied()
+        })
     }
 
     /// Each exception is in some report. Those that the latest review brought about are in `places` too.
@@ -184,11 +201,7 @@ impl Player {
             return Ok(());
         }
         self.counts.exceptions += due.len();
-        let latest = |each: &Reviewed| {
-            let heard = (self.ledger.targets[each.target].flips & self.views[peer].flips).count_ones() as usize;
-            each.reviews[..heard].last().copied()
-        };
-        let reports = self.reviewed.iter().filter_map(latest).map(|review| self.peers.engine.kept(peer, review));
+        let reports = self.latest_reviews(peer).map(|review| self.peers.engine.kept(peer, review));
         let kept = reports.collect::<Result<Vec<_>, _>>()?.concat();
         let check = |claim: &Claim, kept: &[Kept], kind| {
             require(claim.is_in(kept), kind, || format!("{} is not in {kept:?}", claim.spelling))

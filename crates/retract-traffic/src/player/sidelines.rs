@@ -2,7 +2,7 @@
 //! replicas, so the story goes on as it would without them.
 
 use super::{Player, require};
-use crate::engine::{Choice, Request, Revert};
+use crate::engine::{Choice, Request, Revert, Settlement};
 use crate::judge::{Decision, judge};
 use crate::ledger::members;
 use crate::peers::{Peers, REVIEWER, SECOND_REVIEWER};
@@ -10,27 +10,43 @@ use crate::story::quoted;
 use crate::words::{chars, spellings};
 use crate::{Fault, FaultKind, Ingredient};
 
-fn same(kind: FaultKind, what: &str, text: &str, wanted: &str) -> Result<(), Fault> {
+pub(super) fn same(kind: FaultKind, what: &str, text: &str, wanted: &str) -> Result<(), Fault> {
     require(text == wanted, kind, || format!("{what} gives {}, not {}", quoted(text), quoted(wanted)))
 }
 
 /// Says of a fault how its text came about.
-fn by<'a>(what: &'a str, text: &'a str) -> impl Fn(Fault) -> Fault + 'a {
+pub(super) fn by<'a>(what: &'a str, text: &'a str) -> impl Fn(Fault) -> Fault + 'a {
     move |Fault { kind, detail }| Fault::new(kind, format!("{detail}: {what} gives {}", quoted(text)))
 }
 
 impl Player {
     /// Tries what else could have been done `before` a review of `target`, and after it.
-    pub(super) fn try_beside(&mut self, before: &Peers, review: &Request, target: usize) -> Result<(), Fault> {
+    pub(super) fn try_beside(&mut self, before: &Peers, review: &Request, target: usize) {
+        if self.watch.probes && !self.tries.contains(&Ingredient::Reviewers) {
+            let refusal = self.probe(before, review).err().filter(|fault| fault.kind == FaultKind::Crashed);
+            self.go_on(refusal.map_or(Ok(()), Err));
+        }
         for ingredient in self.tries.clone() {
             match (ingredient, review) {
-                (Ingredient::Choices, Request::Revert(revert)) => self.try_choices(before, revert, target)?,
-                (Ingredient::Settling, _) => self.try_settling()?,
-                (Ingredient::Reviewers, _) => self.try_at_once(before, review, target)?,
+                (Ingredient::Choices, Request::Revert(revert)) => {
+                    for choice in [Choice::Keep, Choice::Original] {
+                        let outcome = self.try_choice(before, Revert { choice, ..revert.clone() }, target);
+                        self.go_on(outcome);
+                    }
+                }
+                (Ingredient::Settling, _) => {
+                    for settlement in self.peers.engine.settlements(REVIEWER) {
+                        let outcome = self.try_settling(settlement);
+                        self.go_on(outcome);
+                    }
+                }
+                (Ingredient::Reviewers, _) => {
+                    let outcome = self.probe(before, review).and_then(|()| self.try_at_once(before, review, target));
+                    self.go_on(outcome);
+                }
                 _ => {}
             }
         }
-        Ok(())
     }
 
     /// No text that a reviewer can get has a formed word or a doubled space, or lacks a word that nobody removed.
@@ -62,31 +78,33 @@ impl Player {
         after.engine.mirror(REVIEWER, SECOND_REVIEWER);
         let made = after.make(REVIEWER, request).map_err(|refusal| format!("{what} is refused: {refusal}"))?;
         let text = after.text(REVIEWER);
+        self.watch_decision(what, &before.text(REVIEWER), &text);
         after.engine.receive(SECOND_REVIEWER, made)?;
         same(FaultKind::ReplicasDiffer, what, &after.text(SECOND_REVIEWER), &text)?;
         after.make(SECOND_REVIEWER, &Request::Undo(made))?;
-        same(FaultKind::NotExact, &format!("undoing {what}"), &after.text(SECOND_REVIEWER), &before.text(REVIEWER))?;
+        let undone =
+            |kind| same(kind, &format!("undoing {what}"), &after.text(SECOND_REVIEWER), &before.text(REVIEWER));
+        self.breach(undone(FaultKind::UndoInexact).err());
+        undone(FaultKind::NotExact)?;
         self.check_beside(what, &text)?;
         Ok(after)
     }
 
-    /// A revert with each choice for all contested passages. It must give what its preview showed.
-    fn try_choices(&mut self, before: &Peers, revert: &Revert, target: usize) -> Result<(), Fault> {
-        let (earlier, exact) = (before.text(REVIEWER), self.peers.text(REVIEWER));
-        for choice in [Choice::Keep, Choice::Original] {
-            let (revert, what) = (Revert { choice, ..revert.clone() }, format!("the choice {choice:?}"));
-            let Some(shown) = before.engine.preview(REVIEWER, &revert)? else { break };
-            let after = self.decide(before, &Request::Revert(revert), &what)?;
-            let text = after.text(REVIEWER);
-            same(FaultKind::NotExact, &what, &text, &shown)?;
-            let decision = Decision::new(&self.ledger, self.views[REVIEWER], target, [&earlier, &exact, &text]);
-            decision.check(choice).map_err(by(&what, &text))?;
-            if choice == Choice::Original && text != exact && !self.apart && !self.followed_up {
-                self.followed_up = true;
-                // Oldest first, each run goes while later work still holds it.
-                self.take_all_back(after.clone(), what.clone(), (0..self.runs.len()).collect())?;
-                self.take_all_back(after, what, (0..self.runs.len()).rev().collect())?;
-            }
+    /// A revert with one choice for all contested passages. It must give what its preview showed.
+    fn try_choice(&mut self, before: &Peers, revert: Revert, target: usize) -> Result<(), Fault> {
+        let (earlier, exact, choice) = (before.text(REVIEWER), self.peers.text(REVIEWER), revert.choice);
+        let Some(shown) = before.engine.preview(REVIEWER, &revert)? else { return Ok(()) };
+        let what = format!("the choice {choice:?}");
+        let after = self.decide(before, &Request::Revert(revert), &what)?;
+        let text = after.text(REVIEWER);
+        same(FaultKind::NotExact, &what, &text, &shown)?;
+        let decision = Decision::new(&self.ledger, self.views[REVIEWER], target, [&earlier, &exact, &text]);
+        decision.check(choice).map_err(by(&what, &text))?;
+        if choice == Choice::Original && text != exact && !self.apart && !self.followed_up {
+            self.followed_up = true;
+            // Oldest first, each run goes while later work still holds it.
+            self.take_all_back(after.clone(), what.clone(), (0..self.runs.len()).collect())?;
+            self.take_all_back(after, what, (0..self.runs.len()).rev().collect())?;
         }
         Ok(())
     }
@@ -108,6 +126,7 @@ impl Player {
             )?;
             what += &format!(", then reverting {}", self.runs[run].name);
             let text = peers.text(REVIEWER);
+            self.watch_marks(&what, &*peers.engine);
             self.check_beside(&what, &text)?;
             Decision::check_later_revert(&self.ledger, run, &earlier, &text).map_err(by(&what, &text))?;
         }
@@ -117,46 +136,29 @@ impl Player {
         require(is_first, FaultKind::ChoiceWrong, || "all is taken back".to_owned()).map_err(by(&what, &text))
     }
 
-    /// Each way to settle each open place, once for each way that it reads. It must read as the reviewer was told that it would.
-    fn try_settling(&mut self) -> Result<(), Fault> {
-        let peers = self.peers.clone();
-        for settlement in peers.engine.settlements(REVIEWER) {
-            if self.settlements.contains(&settlement) {
-                continue;
-            }
-            self.settlements.push(settlement.clone());
-            let (reads, action) = (settlement.reads.clone(), settlement.action);
-            let what = format!("settling with {action:?}, to read {}", quoted(&reads));
-            let text = self.decide(&peers, &Request::Settle(settlement), &what)?.text(REVIEWER);
-            require(text.contains(&reads), FaultKind::NotExact, || format!("{what} gives {}", quoted(&text)))?;
+    /// A way to settle an open place, once for each way that it reads. It must read as the reviewer was told that it would.
+    fn try_settling(&mut self, settlement: Settlement) -> Result<(), Fault> {
+        if self.settlements.contains(&settlement) {
+            return Ok(());
         }
-        Ok(())
+        self.settlements.push(settlement.clone());
+        let (reads, action) = (settlement.reads.clone(), settlement.action);
+        let what = format!("settling with {action:?}, to read {}", quoted(&reads));
+        let text = self.decide(&self.peers.clone(), &Request::Settle(settlement), &what)?.text(REVIEWER);
+        require(text.contains(&reads), FaultKind::NotExact, || format!("{what} gives {}", quoted(&text)))
     }
 
-    /// A review while a second reviewer makes the same one, and while one takes back another run.
+    /// A review while a second reviewer takes back another run.
     fn try_at_once(&mut self, before: &Peers, review: &Request, target: usize) -> Result<(), Fault> {
-        let mut alone = before.clone();
-        alone.engine.mirror(REVIEWER, SECOND_REVIEWER);
-        let first = alone.make(REVIEWER, review)?;
-        let race = |request: &Request| -> Result<Peers, Fault> {
-            let mut both = alone.clone();
-            let second = both.make(SECOND_REVIEWER, request)?;
-            both.engine.receive(REVIEWER, second)?;
-            both.engine.receive(SECOND_REVIEWER, first)?;
-            both.engine.reconcile(REVIEWER..SECOND_REVIEWER + 1)?;
-            same(FaultKind::ReplicasDiffer, "a race of reviewers", &both.text(SECOND_REVIEWER), &both.text(REVIEWER))?;
-            Ok(both)
-        };
-        let mut twice = race(review)?;
-        same(FaultKind::RaceMatters, "doing it twice at once", &twice.text(REVIEWER), &alone.text(REVIEWER))?;
-        twice.make(REVIEWER, &Request::Undo(first))?;
-        same(FaultKind::NotExact, "undoing one of two", &twice.text(REVIEWER), &before.text(REVIEWER))?;
-
         let (ledger, view) = (&self.ledger, self.views[REVIEWER]);
         let runs = members(view.acts & !ledger.out(view)).map(|act| ledger.acts[act].run);
         let Some(other) = runs.filter(|&run| run != ledger.targets[target].run).last() else { return Ok(()) };
         let revert = Request::Revert(Revert { run: self.runs[other].id, passage: None, choice: Choice::Exact });
-        let (what, text) = (format!("a racing revert of {}", self.runs[other].name), race(&revert)?.text(REVIEWER));
+        let (mut alone, first) = before.unheard(review)?;
+        let (what, both) = (format!("a racing revert of {}", self.runs[other].name), alone.racing(first, &revert)?);
+        let text = both.text(REVIEWER);
+        same(FaultKind::ReplicasDiffer, "a race of reviewers", &both.text(SECOND_REVIEWER), &text)?;
+        self.watch_marks(&what, &*both.engine);
         self.check_beside(&what, &text)?;
         alone.make(REVIEWER, &revert)?;
         same(FaultKind::RaceMatters, &what, &text, &alone.text(REVIEWER))

@@ -1,0 +1,206 @@
+//! Holds a text against the *plain inverse*: a letter stands just if whoever typed it is in effect, and nobody in effect has
+//! deleted it. Any other outcome is a *departure*. This asks of each only that it is told, and that someone else caused it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::holds::{Scene, Side};
+use super::{Fault, FaultKind};
+use crate::engine::Kept;
+use crate::ledger::{Act, Ledger, LetterId, Set, Shown, View, WordId, has, members, set_of};
+
+/// A piece that races have scattered may be in this many formed words and entries.
+const MOST_SCRAPS: usize = 3;
+
+/// Some letters of one word that depart in the same way.
+struct Departure {
+    letters: Vec<LetterId>,
+    /// The words that it may be part of. Several if the ledger cannot tell writings of one spelling apart.
+    words: Vec<WordId>,
+    /// Where it may be, if it stays. Nowhere if it stays away.
+    places: Vec<Range<usize>>,
+}
+
+pub(crate) struct Audit<'a> {
+    scene: Scene<'a>,
+    /// The words that nobody wrote.
+    formed: Vec<Shown>,
+    departures: Vec<Departure>,
+    /// The letters that stand, and surely show.
+    pub(crate) standing: BTreeSet<LetterId>,
+}
+
+fn solid(text: &str) -> String {
+    text.chars().filter(|c| c.is_alphanumeric()).collect()
+}
+
+/// Whether a piece is made of a few parts, each of which is in one of the sources.
+fn is_made_of(piece: &str, sources: &[String], parts: usize) -> bool {
+    let heads = piece.char_indices().map(|(at, c)| at + c.len_utf8());
+    let head = heads.rev().find(|&end| sources.iter().any(|source| source.contains(&piece[..end])));
+    piece.is_empty() || parts > 0 && head.is_some_and(|end| is_made_of(&piece[end..], sources, parts - 1))
+}
+
+fn touches(one: &Range<usize>, other: &Range<usize>) -> bool {
+    one.start <= other.end && other.start <= one.end
+}
+
+impl<'a> Audit<'a> {
+    pub(crate) fn new(ledger: &'a Ledger, view: View, text: &[char]) -> Self {
+        let scene = Scene::new(ledger, view);
+        let (written, formed): (Vec<_>, _) =
+            ledger.read(text, view).into_iter().partition(|it| ledger.writings(&it.spelling, view).next().is_some());
+        let stands = |letter: LetterId| {
+            let letter = &ledger.letters[letter];
+            letter.writer.is_none_or(|act| has(scene.live, act)) && letter.removers & scene.live == 0
+        };
+        let counts = |letter: &LetterId| ledger.letters[*letter].char.is_alphanumeric();
+        let mut places: BTreeMap<&str, Vec<Range<usize>>> = BTreeMap::new();
+        written.iter().for_each(|shown| places.entry(&shown.spelling).or_default().push(shown.range.clone()));
+
+        let (mut shown, mut standing, mut departures) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for (spelling, places) in places {
+            let letters = |word: WordId| ledger.words[word].letters.iter().copied().filter(counts);
+            let mut words: Vec<WordId> = ledger.writings(spelling, view).collect();
+            words.sort_by_key(|&word| (letters(word).filter(|&it| !stands(it)).count(), !scene.plainly_shows(word)));
+            // Two writings that share letters are one word at two times.
+            let mut left = places.len();
+            for &word in &words {
+                if left == 0 || letters(word).any(|it| shown.contains(&it)) && words.len() > 1 && left < places.len() {
+                    continue;
+                }
+                left -= 1;
+                shown.extend(letters(word));
+                let (plain, stays): (Vec<_>, Vec<_>) = letters(word).partition(|&it| stands(it));
+                standing.extend(plain.into_iter().filter(|_| words.len() == 1));
+                if !stays.is_empty() {
+                    departures.push(Departure { letters: stays, words: words.clone(), places: places.clone() });
+                }
+            }
+        }
+        let away: Vec<LetterId> =
+            (0..ledger.letters.len()).filter(|it| counts(it) && stands(*it) && !shown.contains(it)).collect();
+        let is_one_piece = |&a: &LetterId, &b: &LetterId| {
+            ledger.letters[a].word == ledger.letters[b].word && !(a + 1..b).any(|between| counts(&between))
+        };
+        for letters in away.chunk_by(is_one_piece) {
+            let holders = ledger.words.iter().filter(|word| word.letters.contains(&letters[0]));
+            let words = holders.flat_map(|word| ledger.writings(&word.spelling, view)).collect();
+            departures.push(Departure { letters: letters.to_vec(), words, places: Vec::new() });
+        }
+        let mut audit = Self { scene, formed, departures: Vec::new(), standing };
+        // A letter that may be in a formed word is not away, and that word has a mark of its own.
+        let scraps = audit.scraps();
+        departures.retain(|it| !it.places.is_empty() || !is_made_of(&audit.spell(it), &scraps, 2));
+        audit.departures = departures;
+        audit
+    }
+
+    fn scraps(&self) -> Vec<String> {
+        self.formed.iter().map(|shown| solid(&shown.spelling)).collect()
+    }
+
+    fn spell(&self, departure: &Departure) -> String {
+        departure.letters.iter().map(|&letter| self.scene.ledger.letters[letter].char).collect()
+    }
+
+    fn fault(&self, kind: FaultKind, departure: &Departure) -> Fault {
+        let verb = if departure.places.is_empty() { "stays away" } else { "stays" };
+        Fault::new(kind, format!("{} {verb}", self.spell(departure)))
+    }
+
+    /// Whether some report or mark is due.
+    pub(crate) fn has_departures(&self) -> bool {
+        !self.departures.is_empty()
+    }
+
+    pub(crate) fn has_formed_words(&self) -> bool {
+        !self.formed.is_empty()
+    }
+
+    /// Rule 1: a letter that stood and `showed` is gone only where another's edit has taken its place.
+    pub(crate) fn hidden(&self, showed: impl Fn(LetterId) -> bool) -> Option<Fault> {
+        let (scene, ledger) = (&self.scene, self.scene.ledger);
+        let has_no_place = |&word: &WordId| {
+            scene.plainly_shows(word) && scene.keeps_away(word).or(scene.unparted().keeps_away(word)).is_some()
+        };
+        // Only someone who had heard of it, and did not have it on their page, can have written in its place.
+        let was_absent = |letter: LetterId| {
+            let has_it = |shown: &Shown| shown.word.is_some_and(|word| ledger.words[word].letters.contains(&letter));
+            members(scene.counting).map(|act| scene.act(act)).any(|act| {
+                ledger.letters[letter].writer.is_none_or(|writer| has(act.saw, writer))
+                    && !act.is_move()
+                    && !act.page.iter().any(has_it)
+            })
+        };
+        let is_lost = |it: &&Departure| {
+            let mut lost = it.letters.iter().copied().filter(|&letter| it.places.is_empty() && showed(letter));
+            lost.any(|letter| !was_absent(letter) || !it.words.iter().any(has_no_place))
+        };
+        self.departures.iter().find(is_lost).map(|it| Fault::new(FaultKind::LetterHidden, self.spell(it)))
+    }
+
+    /// Rule 1: each departure is in an entry, or in a word that is marked `merged`.
+    pub(crate) fn untold(&self, kept: &[Kept], merged: &[Range<usize>]) -> Option<Fault> {
+        let hidden: String = kept.iter().filter(|it| it.range.is_empty()).map(|it| solid(&it.text)).collect();
+        let parts = if self.formed.is_empty() { 1 } else { MOST_SCRAPS };
+        let sources = [self.scraps(), vec![hidden]].concat();
+        let marks: Vec<_> = kept.iter().map(|it| &it.range).filter(|it| !it.is_empty()).chain(merged).collect();
+        let is_told = |it: &Departure| match &it.places[..] {
+            [] => is_made_of(&self.spell(it), &sources, parts),
+            places => {
+                places.iter().any(|place| marks.iter().any(|mark| mark.start < place.end && place.start < mark.end))
+            }
+        };
+        self.departures.iter().find(|it| !is_told(it)).map(|it| self.fault(FaultKind::Silent, it))
+    }
+
+    /// Rule 1: each word that nobody wrote is marked.
+    pub(crate) fn unmarked(&self, merged: &[Range<usize>]) -> Option<Fault> {
+        let is_marked = |word: &Shown| merged.iter().any(|it| it.start < word.range.end && word.range.start < it.end);
+        self.formed.iter().find(|word| !is_marked(word)).map(|word| Fault::new(FaultKind::Unmarked, &word.spelling))
+    }
+
+    /// Rule 4: each departure lies in a passage that someone else has changed.
+    pub(crate) fn uncontested(&self) -> Option<Fault> {
+        let (scene, ledger) = (&self.scene, self.scene.ledger);
+        let is_contested = |it: &Departure| {
+            let words = it.words.iter().map(|&word| (ledger.words[word].writer, ledger.words[word].removers));
+            let letters = it.letters.iter().map(|&at| (ledger.letters[at].writer, ledger.letters[at].removers));
+            let acts = words
+                .chain(letters)
+                .fold(0, |all: Set, (writer, removers)| all | removers | set_of(writer.into_iter()));
+            let is_pasted = |act: usize| {
+                it.words
+                    .iter()
+                    .any(|&word| [Side::Old, Side::New].iter().any(|&side| scene.suppliers(act, side, word) != 0))
+            };
+            let mut turned = members(acts & scene.known).filter(|&act| self.was_turned(act));
+            turned.any(|act| members(scene.row(act)).any(|part| self.is_changed(part)) || is_pasted(act))
+        };
+        self.departures.iter().find(|it| !is_contested(it)).map(|it| self.fault(FaultKind::Uncontested, it))
+    }
+
+    fn was_turned(&self, act: usize) -> bool {
+        let ledger = self.scene.ledger;
+        ledger.targets.iter().any(|target| target.flips != 0 && has(ledger.held_by(target), act))
+    }
+
+    /// Whether an edit that still counts, and that the author of `act` did not have before them, is in it or against its edge.
+    fn is_changed(&self, index: usize) -> bool {
+        let (scene, act) = (&self.scene, self.scene.act(index));
+        let mut others = members(scene.counting & !scene.own(index) & !(act.saw & !act.saw_out & !act.alongside));
+        others.any(|other| {
+            let other = scene.act(other);
+            act.adjoins(other) || meets(act, other)
+        })
+    }
+}
+
+/// Whether `other` worked between the nearest words on each side of `act` that both had on their pages, or on one of those.
+fn meets(act: &Act, other: &Act) -> bool {
+    let position = |shown: &Shown| shown.word.and_then(|word| other.page.iter().position(|it| it.word == Some(word)));
+    let left = act.page[..act.at.start].iter().rev().find_map(position).map_or(0, |left| left + 1);
+    let right = act.page[act.at.end..].iter().find_map(position).unwrap_or(other.page.len());
+    !act.is_move() && !other.is_move() && touches(&(left.min(right)..right.max(left)), &other.at)
+}
