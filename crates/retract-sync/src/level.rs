@@ -17,8 +17,10 @@ pub struct Level(pub u8);
 
 impl Level {
     pub const FIRST: Self = Self(1);
+    /// Write what release 0.6.0 would misread only once [`Node::level`] has reached this.
+    pub const SECOND: Self = Self(2);
     /// The highest that this release knows. `docs/upgrading.md` says what each holds, and how to add one.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self::SECOND;
 }
 
 impl fmt::Display for Level {

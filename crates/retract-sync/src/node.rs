@@ -83,7 +83,9 @@ impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
         let Config { me, join, key_mark, release, seed, tuning } = config;
         let mut roster = Roster::recover(&recovered).unwrap_or_default();
-        roster.level = roster.level.max(Level::FIRST);
+        // A new cluster has no earlier release to wait for.
+        let is_founding = roster.cluster.is_some() && roster.len() == 0;
+        roster.level = roster.level.max(if is_founding { release.level } else { Level::FIRST });
         let mut node = Self {
             me: me.id,
             links: Links::new(now.steady_ms, roster.level, &tuning),

@@ -32,6 +32,16 @@ fn levels(cluster: &mut Cluster) -> [Level; 3] {
 }
 
 #[test]
+fn a_new_cluster_begins_at_its_founders_level() {
+    for level in [Level::FIRST, NEW] {
+        let mut cluster = Cluster::of(&["ada"]);
+        cluster.peer("ada").config.release.level = level;
+        cluster.restart_with("ada", founded(2));
+        assert_eq!(cluster.node("ada").level(), level);
+    }
+}
+
+#[test]
 fn the_level_rises_with_the_last_server_and_until_then_any_can_go_back() {
     let (mut cluster, doc) = office();
     for (name, level) in [("laptop", NEW), ("ada", NEW), ("ben", NEW), ("ada", OLD), ("cyd", NEW), ("ada", NEW)] {
@@ -90,7 +100,8 @@ fn an_old_or_empty_disk_takes_the_level_up_again_or_with_the_old_release_stays_o
         cluster.append_saved("ada", doc, " Now.");
         cluster.pass(3_000);
         assert_eq!(cluster.node("cyd").hindrance(), Some(Hindrance::Outdated));
-        assert_eq!((levels(&mut cluster), cluster.read("cyd", doc)), ([NEW, NEW, OLD], Err(Error::CatchingUp)));
+        let stored = if is_empty { Level::FIRST } else { OLD };
+        assert_eq!((levels(&mut cluster), cluster.read("cyd", doc)), ([NEW, NEW, stored], Err(Error::CatchingUp)));
         install(&mut cluster, "cyd", NEW);
         assert_eq!((levels(&mut cluster), cluster.read("cyd", doc)), ([NEW; 3], Ok("Pay. Now.".into())));
     }
