@@ -1,5 +1,7 @@
 # Tuning the model of reverts
 
+> **Replaced.** The word engine and its model never ran on a peer, and are deleted. 492499d6 is the last commit that has them.
+
 [words-as-the-unit.md](words-as-the-unit.md) says why the model is on slots, and `crates/retract-model/README.md` has the rule. This page has its counts, what was tried, and what is left.
 
 **The target was no fault in 30,000 unseen stories, and it is missed.** So is the limit of 2,000 lines: the model has about 2,670, or 2,200 without comments and blank lines, of which about 440 are the origin's policy.

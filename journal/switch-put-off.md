@@ -1,5 +1,7 @@
 # Why the word engine is still switched off
 
+> **Replaced.** The word engine and its model never ran on a peer, and are deleted. 492499d6 is the last commit that has them.
+
 On the branch `words`, a region's reading is now kept and grows by each key. That cured its cost: a key takes 2 to 40 µs, and the big revert 3.8 ms against 38.
 The judge of drafting failed 8 of 500 unseen stories with every ingredient, where the old policy fails half, and 8 of 2,000 with none, against 8.7%.
 

@@ -1,5 +1,7 @@
 # The engine on words
 
+> **Replaced.** The word engine and its model never ran on a peer, and are deleted. 492499d6 is the last commit that has them.
+
 The engine under rules 4 is in `crates/retract-text`, beside the old policy, and is off: only `Document::on_words()` writes under it. The judge plays it with
 `retract-traffic words count`, `compare` times it as the engine `words`, and the example `differ` of `retract-traffic` plays it beside `retract-model`.
 **It has not passed the gate.** The branch `words` goes on from here, with the old policy deleted, and its journal says what is left.

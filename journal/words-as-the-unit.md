@@ -1,5 +1,7 @@
 # Words as the unit: which design, and why
 
+> **Replaced.** The word engine and its model never ran on a peer, and are deleted. 492499d6 is the last commit that has them.
+
 The rule itself is in `crates/retract-model/README.md`. [model-of-reverts.md](model-of-reverts.md) has how it was tuned, with its counts.
 
 ## The problem

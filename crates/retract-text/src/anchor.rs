@@ -118,10 +118,6 @@ impl View<'_> {
     pub(crate) fn anchor_at(&self, offset: u32, side: Side) -> Anchor {
         let beside = if side == Side::Before { Some(offset) } else { offset.checked_sub(1) };
         match beside.filter(|&offset| offset < self.size().chars) {
-            // A space without a slot is held by the word on its other side.
-            Some(beside) if self.slot_at(beside).0.is_space() => {
-                self.anchor_at(offset, if side == Side::Before { Side::After } else { Side::Before })
-            }
             Some(offset) => self.history.anchor(self.slot_at(offset).0, side),
             None => Anchor { slot: None, side },
         }

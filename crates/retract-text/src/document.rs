@@ -16,8 +16,6 @@ pub struct Document {
     pub(crate) history: History,
     pub(crate) present: Checkout,
     pub(crate) pool: Pool,
-    /// It opens runs under the rules for words.
-    pub(crate) on_words: bool,
     pub(crate) is_importing: bool,
     /// [`crate::Attached::reading`].
     pub(crate) file_reading: std::sync::Arc<std::sync::OnceLock<Vec<u8>>>,
@@ -31,15 +29,6 @@ impl Document {
     /// An empty one, in which to draft a first change and all that comes in with it.
     pub fn for_import() -> Self {
         Self { is_importing: true, ..Self::default() }
-    }
-
-    /// The same replica, which from now on writes under the rules for words.
-    ///
-    /// They leave fewer wrong words, and make overwrites and reverts cheaper. They are off because they do not yet read
-    /// text of earlier rules, and are to be the only rules once they do. See journal/word-engine.md.
-    #[doc(hidden)]
-    pub fn on_words(self) -> Self {
-        Self { on_words: true, ..self }
     }
 
     /// Whether the first change has arrived. A run's opening has no parents, so it can arrive earlier.

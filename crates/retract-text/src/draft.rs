@@ -2,14 +2,12 @@
 
 use std::borrow::Cow;
 
-use crate::change::WORD_RULES;
 use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::rules::{pin_gaps, plain_keystroke};
-use crate::words::How;
 use crate::{Change, Hash, Key, Splice};
 
 const SEARCH_BUDGET: u32 = 2_000_000;
@@ -43,8 +41,6 @@ pub(crate) struct Draft<'a> {
     pub is_adjusted: bool,
     /// The claims that the splice in hand would have released, if the page did not rely on them.
     pub relied_on: Vec<Op>,
-    /// What kind of splice is in hand.
-    pub how: How,
     /// The line end that the lines in hand were put before, and go after.
     pub turned_past: Option<Slot>,
     /// New slots of a Word document, each with the one that they are to look like.
@@ -68,7 +64,6 @@ impl<'a> Draft<'a> {
             rests_on: None,
             is_adjusted: false,
             relied_on: Vec::new(),
-            how: How::Typed,
             turned_past: None,
             models: Vec::new(),
         }
@@ -91,11 +86,6 @@ impl<'a> Draft<'a> {
         } else {
             Op { chain: self.path.chain, seq: self.path.seq - 1 }
         }
-    }
-
-    /// Whether its run is under the rules for words, which write no claims and no soft spaces of their own accord.
-    pub fn is_on_words(&self) -> bool {
-        self.history.run(self.path.run).opening.rules == WORD_RULES
     }
 
     pub fn is_empty(&self) -> bool {
@@ -147,9 +137,6 @@ impl<'a> Draft<'a> {
 
     /// Writes a splice if it is a key that needs no rule.
     pub fn write_if_plain(&mut self, splice: &Splice) -> bool {
-        if self.is_on_words() {
-            return false;
-        }
         let plain = plain_keystroke(self.view(), &self.path, !self.is_empty(), splice);
         plain.map(|operation| self.write(&operation)).is_some()
     }

@@ -2,7 +2,6 @@
 
 use smallvec::smallvec;
 
-use crate::change::WORD_RULES;
 use crate::checkout::{Checkout, Standing, View, Watch};
 use crate::codec::Bytes;
 use crate::draft::Draft;
@@ -13,7 +12,7 @@ use crate::pool::Seat;
 use crate::receive::Resolved;
 use crate::resend::spells;
 use crate::streams::Stop;
-use crate::{Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules, words};
+use crate::{Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
 
 /// Where a change goes. While one is held, the checkout at `seat` shows `parents`.
 pub(crate) struct Footing {
@@ -53,11 +52,7 @@ impl Document {
         }
         let base = self.base(footing);
         let is_next = footing.path.prev.is_some_and(|prev| footing.parents[..] == [base.history.lv(prev)]);
-        let plain = |splice| match footing.path.prev.filter(|_| self.on_words) {
-            Some(last) => words::plain_key(base, last, &splice),
-            None => rules::plain_keystroke(base, &footing.path, is_next, &splice),
-        };
-        match base.only_splice(edit).and_then(plain) {
+        match base.only_splice(edit).and_then(|splice| rules::plain_keystroke(base, &footing.path, is_next, &splice)) {
             Some(operation) => self.write_one(footing, &operation, edit.key, Ok(())),
             None => Ok(self.write_by_the_rules(footing, edit)),
         }
@@ -80,7 +75,7 @@ impl Document {
         }
         let opening = &base.history.run(run).opening;
         let is_format_1 = opening.format == 1;
-        let has_our_rules = if self.on_words { opening.rules == WORD_RULES } else { opening.has_present_rules() };
+        let has_our_rules = opening.has_present_rules();
         let allowed = if has_our_rules || self.is_importing { allowed } else { by_other_rules(allowed, edit.run) };
         // Only a change that forks its run can be here already.
         let may_be_held = footing.path.forks() && edit.key.is_none();

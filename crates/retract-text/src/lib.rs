@@ -77,7 +77,6 @@ mod tracing;
 mod undo;
 mod versions;
 mod views;
-mod words;
 
 pub use accepting::Review;
 pub use anchor::{Anchor, AnchorRange, Side};

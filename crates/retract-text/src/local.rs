@@ -16,20 +16,6 @@ pub(crate) struct Slot {
     pub n: u32,
 }
 
-impl Slot {
-    /// A number that no slot has.
-    pub const SPACE: u32 = u32::MAX - 1;
-
-    /// Stands for a space that only parts two words, after a slot of `chain`. It can be spelt, but is in no tree.
-    pub fn space(chain: ChainIx) -> Self {
-        Self { chain, n: Self::SPACE }
-    }
-
-    pub fn is_space(self) -> bool {
-        self.n == Self::SPACE
-    }
-}
-
 /// One operation: the `seq`th of its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Op {

@@ -19,9 +19,7 @@ impl Document {
         let (mut trial, first_new) = (self.clone(), self.history.graph.len);
         let written = trial.edit(edit)?;
         let Some(plain) = &written.change else { return Ok(written) };
-        let slot_in = |view: View, at: usize| {
-            (at < view.size().chars as usize).then(|| view.slot_at(at as u32).0).filter(|it| !it.is_space())
-        };
+        let slot_in = |view: View, at: usize| (at < view.size().chars as usize).then(|| view.slot_at(at as u32).0);
         let base = edit.base.cloned().unwrap_or_else(|| self.version());
         let in_base = trial.at(&base, |view| Vec::from_iter(all.iter().map(|it| slot_in(view, it.model))))?;
         let field = trial.at(&written.id.into(), |view| {

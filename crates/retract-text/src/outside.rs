@@ -225,7 +225,7 @@ fn take(shown: &mut Vec<Slots>, mut len: u32) -> Vec<Slots> {
     while let Some(slots) = shown.pop_if(|_| len > 0) {
         let end = slots.start + slots.len().min(len);
         shown.extend(Some(Slots { start: end, ..slots }).filter(|rest| !rest.is_empty()));
-        taken.extend(Some(Slots { end, ..slots }).filter(|own| !own.first().is_space()));
+        taken.push(Slots { end, ..slots });
         len -= end - slots.start;
     }
     taken

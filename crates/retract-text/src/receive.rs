@@ -103,7 +103,7 @@ impl Document {
     /// A new replica that has received all of this one's changes, in the same order.
     #[cold]
     pub(crate) fn replayed(&self) -> Result<Self, Error> {
-        let (mut replayed, mut backlog) = (Self { on_words: self.on_words, ..Self::new() }, self.backlog(&[]));
+        let (mut replayed, mut backlog) = (Self::new(), self.backlog(&[]));
         while !backlog.is_empty() {
             for change in self.next_changes(&mut backlog, 1 << 20) {
                 replayed.receive(&Change::decode(change.bytes())?).map_err(|_| DAMAGED)?;

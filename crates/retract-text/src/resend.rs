@@ -120,12 +120,8 @@ impl View<'_> {
 
     /// The characters before and after the start of a splice.
     pub fn around(&self, splice: &Splice) -> [Option<Slot>; 2] {
-        // A space that only parts two words has no slot, so the letter beyond it serves.
-        let shown = |at: usize| (at < self.size().chars as usize).then(|| self.slot_at(at as u32).0);
-        let beside = |at: usize, beyond: usize| {
-            shown(at).and_then(|slot| if slot.is_space() { shown(beyond) } else { Some(slot) })
-        };
-        [beside(splice.at.wrapping_sub(1), splice.at.wrapping_sub(2)), beside(splice.at, splice.at + 1)]
+        let at = splice.at as u32;
+        [at.checked_sub(1), Some(at).filter(|&at| at < self.size().chars)].map(|at| Some(self.slot_at(at?).0))
     }
 
     /// Whether [`Self::sites_of`] will lead to an operation that has just been written, from what was `around` it.

@@ -104,7 +104,7 @@ impl Document {
             return Err(Error::Malformed("no other replica would take this change"));
         }
         let history = &self.history;
-        let opening = Box::new(Opening::new(role, signature).on_words(self.on_words).with_import(self.is_importing));
+        let opening = Box::new(Opening::new(role, signature).with_import(self.is_importing));
         let is_old = !role.edits_text() && parents != history.graph.heads;
         // They only tell the forks of a run apart.
         let cuts = if is_old && history.chains.len() > history.runs.len() {

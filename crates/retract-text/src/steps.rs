@@ -39,7 +39,7 @@ impl View<'_> {
     #[inline]
     pub fn check_room(&self, bytes: usize, operations: usize) -> Result<(), Error> {
         let (history, marks) = (self.history, self.marks().all().len());
-        if history.chars + bytes > MOST || history.graph.len as usize + operations > MOST || marks > MOST / 8 {
+        if history.chars + bytes > MOST || history.graph.len as usize + operations > MOST || marks > MOST / 4 {
             return Err(Error::TooLarge("a document's history holds at most 268 million edits and characters"));
         }
         Ok(())

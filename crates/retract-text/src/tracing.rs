@@ -116,7 +116,7 @@ impl Document {
         // By the slot that they stand before. An edit of their neighbours counts too, since it hides where they stood.
         let (mut edited, mut insertion, mut is_edited) = (FxHashMap::default(), Vec::new(), false);
         for (slots, ops) in if open.is_empty() { Vec::new() } else { older.bearing(&in_newer, &moved) } {
-            for (slots, is_in_base) in parted(slots, &in_base).filter(|_| is_stored(&slots)) {
+            for (slots, is_in_base) in parted(slots, &in_base) {
                 is_edited |= !ops.is_empty();
                 if is_in_base {
                     let own = std::mem::take(&mut insertion);
@@ -134,17 +134,13 @@ impl Document {
         for own in base.bearing(&in_newer, &moved).into_iter().map(piece).map(Some).chain([None]) {
             old.extend(edited.remove(&own.map(|it| (it.slots.chain, it.slots.start))).into_iter().flatten().chain(own));
         }
-        let new = newer.bearing(&OpSet::of_slots(old.iter().map(|it| it.slots).filter(is_stored)), &moved);
+        let new = newer.bearing(&OpSet::of_slots(old.iter().map(|it| it.slots)), &moved);
         let mut runs = Vec::from_iter(open.iter().map(|ops| history.run(history.chain(ops.chain).run).id));
         runs.dedup();
         let both =
             [base.traced(older, old.into_iter(), outside), newer.traced(newer, new.into_iter().map(piece), outside)];
         Ok(both.map(|traced| Traced { open: runs.clone(), ..traced }))
     }
-}
-
-fn is_stored(slots: &Slots) -> bool {
-    !slots.first().is_space()
 }
 
 /// The parts of some slots, each with whether a set has it.
@@ -170,7 +166,7 @@ impl Moved {
 
 impl View<'_> {
     fn stored(self) -> OpSet {
-        OpSet::of_slots(self.visible().map(|it| it.slots).filter(is_stored))
+        OpSet::of_slots(self.visible().map(|it| it.slots))
     }
 
     /// The pieces that have an inserter show in `with_open`.
@@ -189,20 +185,15 @@ impl View<'_> {
                 None => at += slots.len(),
             }
             let mut push = |slots: Slots, source: Option<(Kinship, RunId, u32)>| {
-                let (start, is_space) = (traced.text.len(), slots.first().is_space());
+                let start = traced.text.len();
                 history.spell(slots, &mut traced.text);
-                let last = traced.traces.last().and_then(|last| {
-                    let ((kinship, run, n), len) =
-                        (last.source.filter(|_| is_space)?, traced.text[last.bytes.clone()].chars().count());
-                    Some((Kinship::Like, run, if kinship == Kinship::Own { n + len as u32 - 1 } else { n }))
-                });
-                let slot = (!is_space).then(|| starts[slots.chain as usize].wrapping_add(slots.start));
-                let (bytes, source) = (start..traced.text.len(), source.or(last));
+                let slot = Some(starts[slots.chain as usize].wrapping_add(slots.start));
+                let bytes = start..traced.text.len();
                 traced.traces.push(Trace { bytes, slot, source, by, inserter });
             };
             let side = usize::from(inserter.is_some());
             let likeness = || Likeness::new([self, with_open][side], outside);
-            match (has_file && is_stored(&slots)).then(|| likenesses[side].get_or_insert_with(likeness)) {
+            match has_file.then(|| likenesses[side].get_or_insert_with(likeness)) {
                 Some(likeness) => likeness.each(slots, |slots, source| {
                     push(slots, source.map(|(kinship, slot)| (kinship, history.chain(slot.chain).name, slot.n)))
                 }),
@@ -218,10 +209,6 @@ impl View<'_> {
     fn bearing(self, shared: &OpSet, Moved(moved, moves): &Moved) -> Bearing {
         let (none, mut bearing) = (OpSet::EMPTY, Bearing::new());
         for fragment in self.visible() {
-            if !is_stored(&fragment.slots) {
-                bearing.push((fragment.slots, Vec::new()));
-                continue;
-            }
             for (own, is_shared) in parted(fragment.slots, shared) {
                 if is_shared {
                     bearing.extend(parted(own, moved).map(|(same, is_moved)| {

@@ -165,10 +165,10 @@ impl Between {
 }
 
 impl View<'_> {
-    /// The slots that show in a stretch, without derived spaces.
+    /// The slots that show in a stretch.
     pub(crate) fn stored_in(self, stretch: Range<u32>) -> Vec<Slots> {
         let mut all = Vec::new();
-        self.each_visible(stretch, |slots| all.extend((!slots.first().is_space()).then_some(slots)));
+        self.each_visible(stretch, |slots| all.push(slots));
         all
     }
 

@@ -13,11 +13,9 @@ pub mod paragraphs;
 mod peers;
 mod pen;
 mod player;
-#[cfg(feature = "product")]
 mod product;
 mod story;
 mod tally;
-#[cfg(feature = "product")]
 pub mod trace;
 mod trial;
 mod words;
@@ -27,7 +25,6 @@ pub use engine::{Engine, NewEngine};
 pub use generate::Ingredient;
 pub use judge::{Duties, Fault, FaultKind};
 pub use pen::{Move, Pen, Vocabulary, Way};
-#[cfg(feature = "product")]
 pub use product::{Product, signature};
 pub use story::Story;
 pub use tally::{Counts, Tally, try_seed};

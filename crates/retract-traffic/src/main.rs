@@ -12,9 +12,6 @@ use retract_traffic::{Command, Product};
 enum Arguments {
     #[command(flatten)]
     Judge(Command),
-    /// Judges the engine under the rules for words.
-    #[command(subcommand)]
-    Words(Command),
     /// Judges reverts among whole paragraphs that are added, deleted and moved. Fails unless no story has a flaw.
     Paragraphs {
         #[command(flatten)]
@@ -33,7 +30,6 @@ enum Arguments {
 fn main() -> Result<ExitCode> {
     match Arguments::parse() {
         Arguments::Judge(command) => command.run(&Product::boxed),
-        Arguments::Words(command) => command.run(&Product::on_words),
         Arguments::Paragraphs { stories, cases } => {
             let engine = if stories.word { Product::with_file } else { Product::boxed };
             Ok(if stories.report(&engine, cases) { ExitCode::SUCCESS } else { ExitCode::FAILURE })

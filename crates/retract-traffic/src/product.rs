@@ -41,11 +41,6 @@ impl Product {
         Box::new(Self::default())
     }
 
-    /// The same under the rules for words.
-    pub fn on_words() -> Box<dyn Engine> {
-        Box::new(Self { replicas: std::array::from_fn(|_| Rc::new(Document::new().on_words())), ..Self::default() })
-    }
-
     /// The same for a document that came from a Word file.
     pub fn with_file() -> Box<dyn Engine> {
         Box::new(Self { has_file: true, ..Self::default() })

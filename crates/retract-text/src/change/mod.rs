@@ -7,7 +7,7 @@ mod operation;
 
 pub(crate) use attachment::{attachment_in, models_in};
 pub use label::Label;
-pub(crate) use opening::{Opening, Role, WORD_RULES};
+pub(crate) use opening::{Opening, Role};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
 
 use crate::codec::{Bytes, Reader, Sink};

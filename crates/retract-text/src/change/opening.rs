@@ -8,9 +8,6 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 /// `retract_prose`. Raise it whenever one request could give another change than before.
 pub(crate) const RULES: u32 = 6;
 
-/// The rules of [`crate::words`], under which an edit stores only its splice.
-pub(crate) const WORD_RULES: u32 = 4;
-
 /// An import is planned by no rules, and keeps the number that release 099a588 gave it. Two copies of a keyed create
 /// are one only if they are the same bytes, also across an upgrade.
 const RULES_OF_IMPORTS: u32 = 2;
@@ -56,10 +53,6 @@ pub(crate) struct Opening {
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
         Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role) }
-    }
-
-    pub fn on_words(self, on_words: bool) -> Self {
-        Self { rules: if on_words && self.role != Role::Import { WORD_RULES } else { self.rules }, ..self }
     }
 
     pub fn with_import(self, is_importing: bool) -> Self {

@@ -8,7 +8,6 @@ use crate::Size;
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Operation, Slots};
 use crate::snug::Snug;
-use crate::words::{MORE, SOFT};
 
 impl Checkout {
     #[cold]
@@ -81,17 +80,11 @@ impl Checkout {
             }
         }
         self.insert(history, (written, &operation.text, forms), operation.origins, in_effect, watch);
-        if history.has_words && present {
-            self.note_arrival(history, op, !in_effect || [SOFT, MORE].contains(&forms.soft_edges));
-        }
     }
 
     /// Does what the operations that were just applied left to do.
     #[inline(always)]
     pub fn finish(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) {
-        if !self.arrived.is_empty() {
-            self.read_arrivals(history, watch);
-        }
         if !unsettled.is_empty() {
             self.settle(history, unsettled, watch);
         } else if !self.stirred.is_empty() {

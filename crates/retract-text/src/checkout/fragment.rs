@@ -8,7 +8,7 @@ use crate::local::{Slot, Slots};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fragment {
     pub slots: Slots,
-    /// From the lowest bits up: three flags, the form, the marks and [`Self::PARTED`].
+    /// The marks, above three flags and the form.
     pub meta: u32,
 }
 
@@ -32,8 +32,6 @@ impl Fragment {
     /// Its last slot has a right child, so text that follows it has siblings to be sorted among.
     pub const HAS_RIGHT: u32 = 4;
     pub const FLAG_BITS: u32 = 5;
-    /// A space that nobody typed follows its last slot, to part two words. It has no slot, but counts in its size.
-    pub const PARTED: u32 = 1 << 31;
 
     #[inline(always)]
     pub fn form(&self) -> Form {
@@ -83,11 +81,11 @@ impl Fragment {
     }
 
     pub fn marks(&self) -> MarkList {
-        (self.meta & !Self::PARTED) >> Self::FLAG_BITS
+        self.meta >> Self::FLAG_BITS
     }
 
     pub fn set_marks(&mut self, marks: MarkList) {
-        self.meta = self.meta & Self::PARTED | self.flags() | marks << Self::FLAG_BITS;
+        self.meta = self.flags() | marks << Self::FLAG_BITS;
     }
 
     /// The size of `chars` of its characters.
@@ -98,18 +96,7 @@ impl Fragment {
     /// What it adds to the text.
     #[inline]
     pub fn size(&self) -> Size {
-        self.measure(self.slots.len() * (self.meta & Self::VISIBLE)) + self.parting()
-    }
-
-    /// The size of the space that follows it, if it is parted.
-    #[inline(always)]
-    pub fn parting(&self) -> Size {
-        Size { chars: self.meta >> 31, utf16: self.meta >> 31 }
-    }
-
-    /// That space, as if it were a fragment.
-    pub fn space(&self) -> Option<Self> {
-        self.has(Self::PARTED).then(|| Self { slots: Slot::space(self.slots.chain).into(), meta: Self::VISIBLE })
+        self.measure(self.slots.len() * (self.meta & Self::VISIBLE))
     }
 
     #[inline]
@@ -132,8 +119,8 @@ impl Fragment {
         self.slots.end == next.slots.start
             && self.has(Self::HAS_RIGHT)
             && self.slots.chain == next.slots.chain
-            && (self.meta ^ next.meta) & !(Self::HAS_RIGHT | Self::PARTED) == 0
-            && self.meta & (Self::FORM | Self::PARTED) == 0
+            && (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0
+            && self.meta & Self::FORM == 0
     }
 
     /// Keeps the slots before `n`, and returns the rest.
@@ -141,7 +128,7 @@ impl Fragment {
     pub fn split_off(&mut self, n: u32) -> Self {
         let rest = Self { slots: Slots { start: n, ..self.slots }, meta: self.meta };
         self.slots.end = n;
-        self.meta = self.meta & !Self::PARTED | Self::HAS_RIGHT;
+        self.set(Self::HAS_RIGHT, true);
         rest
     }
 }

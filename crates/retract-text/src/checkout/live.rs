@@ -18,7 +18,7 @@ const SHORT_LIST: u32 = if cfg!(test) { 2 } else { 12 };
 /// So many of the newest marks are never left out, since a step back or a Ctrl-Z soon revives them.
 const NEWEST: usize = if cfg!(test) { 1 } else { 3 };
 /// Digests are numbered down from here, and lists up from one.
-const FIRST_DIGEST: MarkList = !super::Fragment::PARTED >> super::Fragment::FLAG_BITS;
+const FIRST_DIGEST: MarkList = MarkList::MAX >> super::Fragment::FLAG_BITS;
 const MOST_ENTRIES: usize = FIRST_DIGEST as usize / 8;
 pub(super) const MOST_MARKS: usize = FIRST_DIGEST as usize - MOST_ENTRIES;
 

@@ -14,7 +14,6 @@ mod moves;
 mod order;
 mod pieces;
 mod rearrange;
-mod regions;
 mod restore;
 mod rewrites;
 mod settle;
@@ -36,7 +35,6 @@ pub(crate) use likeness::Likeness;
 pub(crate) use links::holds_others;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
-pub(crate) use regions::Gathered;
 pub(crate) use restore::Restoring;
 pub(crate) use rewrites::Rewrites;
 pub(crate) use settle::Unsettled;
@@ -50,7 +48,7 @@ pub(crate) use view::View;
 pub(crate) use watch::{Trail, Watch};
 
 use crate::history::{Cuts, History};
-use crate::local::{Lv, Op, Ops, Slot, Slots};
+use crate::local::{Lv, Op, Slot, Slots};
 use crate::{Hunk, Size};
 
 #[derive(Clone, Debug, Default)]
@@ -78,10 +76,6 @@ pub(crate) struct Checkout {
     lapsed: FxHashSet<Op>,
     /// Slots beside which a soft space may have to come or go. Empty between calls.
     stirred: Vec<Slots>,
-    /// Operations that have just been applied, and whose regions may have to be read. Empty between calls.
-    arrived: Vec<Ops>,
-    /// Somewhere the text may be otherwise than the rule for slots says.
-    pub is_irregular: bool,
     /// An edit is being drafted, and until its pins are written every soft space stays as it is.
     holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
@@ -158,14 +152,7 @@ impl Checkout {
             spans.dedup_by(|next, last| last.1 == next.1 && last.0.join(next.0));
             spans
         };
-        let parted = |checkout: &Self| {
-            Vec::from_iter(
-                checkout.tree.fragments().filter(|one| one.has(Fragment::PARTED)).map(|one| one.slots.last()),
-            )
-        };
-        slots(self) == slots(other)
-            && parted(self) == parted(other)
-            && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
+        slots(self) == slots(other) && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
     }
 
     /// Panics unless this is what its history and version add up to. Costs as much as the history.

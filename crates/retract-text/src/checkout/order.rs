@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Watch};
-use crate::change::WORD_RULES;
 use crate::history::History;
 use crate::local::{Ops, Origins, Slot, Slots};
 
@@ -72,11 +71,7 @@ impl Checkout {
             fragment.set(Fragment::WIDE, rest.as_bytes()[0] >= 0xf0);
             fragment.set(Fragment::HAS_RIGHT, end < slots.end);
             let watched = after.filter(|_| fragment.visible() && watch.is_on());
-            let at = watched.map_or_else(Default::default, |(at, n)| {
-                let left = self.tree.get(at);
-                self.tree.remember_position(at, n + 1)
-                    + if n + 1 == left.slots.end { left.parting() } else { Default::default() }
-            });
+            let at = watched.map_or_else(Default::default, |(at, n)| self.tree.remember_position(at, n + 1));
             self.note_insertion(after.map(|(at, n)| Slot { chain: self.tree.get(at).slots.chain, n }));
             self.tree.insert(after, fragment);
             if fragment.visible() {
@@ -162,16 +157,8 @@ impl Checkout {
 /// Only slots of one run that forked get past the number. Format 2 tries their texts before their changes' hashes,
 /// since a change is applied while it is drafted. If that does not decide, `guessed` is set.
 fn sibling_order(history: &History, a: (Slot, Origins), b: (Slot, Origins), guessed: &mut bool) -> Ordering {
-    // Under the rules for words, a key stays with the one before it.
-    let goes_on = |slot: Slot, origins: Origins| {
-        history.run_of(slot.chain).opening.rules == WORD_RULES
-            && origins
-                .left
-                .is_some_and(|left| origins.right.is_none() && history.follows(left.into(), Slots::from(slot)))
-    };
-    let key = |(slot, origins): (Slot, Origins)| {
-        (origins.lean, !goes_on(slot, origins), !origins.replaces, history.chain(slot.chain).name, slot.n)
-    };
+    let key =
+        |(slot, origins): (Slot, Origins)| (origins.lean, !origins.replaces, history.chain(slot.chain).name, slot.n);
     let text = |slot: Slot| {
         let end = if history.chain(slot.chain).format == 1 {
             slot.n

@@ -171,7 +171,7 @@ impl Restoring {
             linked.iter().for_each(|&op| arrangement.add_move(history, &checkout.tree, op));
             checkout.arrangement = Some(Box::new(arrangement));
         }
-        checkout.affected(history, &mut unsettled);
+        checkout.affected(history, unsettled);
         checkout.rearrange(history, &mut Watch::Nothing);
         checkout.stirred.clear();
         checkout.standings.iter_mut().for_each(Standings::shrink_to_fit);

@@ -47,12 +47,6 @@ impl Checkout {
         self.standings[chain as usize].cut
     }
 
-    /// The first of a chain's characters that is absent.
-    #[inline]
-    pub fn cut_char(&self, chain: ChainIx) -> u32 {
-        self.standings[chain as usize].cut_char
-    }
-
     /// Whether a whole run stands taken back.
     #[inline]
     pub fn is_reverted(&self, history: &History, run: RunIx) -> bool {
@@ -161,13 +155,9 @@ impl Checkout {
 
     /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
     pub(super) fn settle(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) -> usize {
-        let mut unsettled = unsettled;
-        let mut affected = self.affected(history, &mut unsettled);
+        let affected = self.affected(history, unsettled);
         if self.arrangement.as_ref().is_some_and(|arrangement| arrangement.stale) {
             self.rearrange(history, watch);
-        }
-        if history.has_words {
-            self.read_turned(history, &unsettled, &mut affected, watch);
         }
         watch.expect(history, &affected);
         let leaves = self.tree.choose(&affected, watch.is_on());
@@ -187,7 +177,7 @@ impl Checkout {
     }
 
     /// The slots that depend on some operations. Brings up to date the operations that are linked to them.
-    pub(super) fn affected(&mut self, history: &History, unsettled: &mut Unsettled) -> SmallVec<[Slots; 16]> {
+    pub(super) fn affected(&mut self, history: &History, mut unsettled: Unsettled) -> SmallVec<[Slots; 16]> {
         let (mut affected, mut heirs, mut done) = (SmallVec::new(), Vec::new(), 0);
         // The runs in which a `keep` has come or gone. Their other choices are looked at once for all of those.
         let mut contested = SmallVec::<[RunIx; 2]>::new();
@@ -207,8 +197,9 @@ impl Checkout {
             );
             bound.dedup();
             for op in bound {
-                self.heed_vetoes(history, op, unsettled);
-                let spared = self.rebind(history, op, unsettled).map(|target| history.targets[target as usize].run);
+                self.heed_vetoes(history, op, &mut unsettled);
+                let spared =
+                    self.rebind(history, op, &mut unsettled).map(|target| history.targets[target as usize].run);
                 contested.extend(spared.filter(|run| !contested.contains(run)));
             }
             done += 1;
@@ -216,9 +207,9 @@ impl Checkout {
                 unsettled.extend(contested.drain(..).flat_map(|run| history.choices(run)).map(|&op| op.into()));
             }
         }
-        self.uphold(history, heirs, &mut affected, unsettled);
+        self.uphold(history, heirs, &mut affected, &mut unsettled);
         if self.marks.digests.leave_out_any() {
-            self.revive(history, unsettled);
+            self.revive(history, &unsettled);
         }
         affected
     }

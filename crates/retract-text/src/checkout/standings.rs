@@ -53,12 +53,6 @@ impl Default for Standings {
 }
 
 impl Standings {
-    /// Whether all of it that is not absent is in effect.
-    #[inline]
-    pub fn is_plain(&self) -> bool {
-        self.whole == 0 && self.parts.is_empty()
-    }
-
     /// An operation's standing, and operations around it that share it.
     #[inline]
     pub fn at(&self, seq: u32) -> (Standing, Range<u32>) {

@@ -241,11 +241,9 @@ impl<'v> View<'v> {
             loop {
                 let Point { at, n } = point?;
                 let mut fragment = self.tree.get(at);
-                fragment.set(Fragment::PARTED, fragment.has(Fragment::PARTED) && n <= fragment.slots.end);
-                fragment.slots.start = n.clamp(fragment.slots.start, fragment.slots.end);
+                fragment.slots.start = n.max(fragment.slots.start);
                 point = self.next(at).map(|at| Point { at, n: 0 });
                 if fragment.size().chars > left {
-                    fragment.set(Fragment::PARTED, false);
                     point = None;
                     if fragment.visible() {
                         fragment.slots.end = fragment.slots.start + left;
@@ -266,10 +264,6 @@ impl<'v> View<'v> {
             if rest.is_empty() {
                 let next = if forward { Some(offset) } else { offset.checked_sub(1) };
                 let (slot, point) = self.slot_at(next.filter(|&next| next < self.size().chars)?);
-                if slot.is_space() {
-                    offset = if forward { offset + 1 } else { offset - 1 };
-                    return Some(' ');
-                }
                 rest = self.tree.get(point.at).slots;
                 rest = if forward { Slots { start: slot.n, ..rest } } else { Slots { end: slot.n + 1, ..rest } };
                 offset = if forward { offset + rest.len() } else { offset - rest.len() };

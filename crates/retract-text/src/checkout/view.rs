@@ -80,8 +80,7 @@ impl<'a> View<'a> {
             let marker = pieces.filter(|_| piece > 0).map(|pieces| tree.find(pieces.marker(piece)));
             tree.fragments_after(marker).take_while(|fragment| fragment.form() != Form::Marker)
         };
-        let with_space = |one: Fragment| [Some(Fragment { meta: one.meta & !Fragment::PARTED, ..one }), one.space()];
-        with_text.flat_map(piece).flat_map(with_space).flatten().filter(Fragment::visible)
+        with_text.flat_map(piece).filter(Fragment::visible)
     }
 
     /// The place before all slots. `None` if there are none.
@@ -94,13 +93,13 @@ impl<'a> View<'a> {
         self.tree.last().map(|at| Point { at, n: self.tree.get(at).slots.end })
     }
 
-    /// The character at `offset`, which must be inside the text, and the place before it. It may be a [`Slot::space`].
+    /// The character at `offset`, which must be inside the text, and the place before it.
     #[inline(always)]
     pub fn slot_at(&self, offset: u32) -> (Slot, Point) {
         let (at, before) = self.seek(offset, Unit::Scalar);
         let slots = self.tree.get(at).slots;
         let n = slots.start + (offset - before.chars);
-        (if n < slots.end { Slot { chain: slots.chain, n } } else { Slot::space(slots.chain) }, Point { at, n })
+        (Slot { chain: slots.chain, n }, Point { at, n })
     }
 
     /// The fragment that holds an offset inside the text, and the size of the text before it.
@@ -179,14 +178,8 @@ impl<'a> View<'a> {
             let Point { at, n } = next.unwrap_or_else(|| self.slot_at(start).1);
             let first = Slot { chain: self.tree.get(at).slots.chain, n };
             let len = (self.tree.get(at).slots.end - first.n).min(end - start);
-            if len > 0 {
-                visit(Slots { chain: first.chain, start: first.n, end: first.n + len });
-            }
+            visit(Slots { chain: first.chain, start: first.n, end: first.n + len });
             (last, start) = (Some(at), start + len);
-            if let Some(space) = self.tree.get(at).space().filter(|_| start < end) {
-                visit(space.slots);
-                start += 1;
-            }
         }
     }
 

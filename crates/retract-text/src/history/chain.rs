@@ -182,17 +182,11 @@ impl Chain {
 
     #[inline]
     pub fn spell(&self, chars: Range<u32>, out: &mut String) {
-        if chars.start == Slot::SPACE {
-            return out.push(' ');
-        }
         self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, out);
     }
 
     #[inline]
     pub fn compact(&self, chars: Range<u32>) -> CompactString {
-        if chars.start == Slot::SPACE {
-            return CompactString::const_new(" ");
-        }
         self.text.compact((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize)
     }
 

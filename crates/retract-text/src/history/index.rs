@@ -71,7 +71,6 @@ impl History {
             Effect::Op(Link::Needs | Link::Unless, needed) => _ = self.needed.insert((needed, op)),
             Effect::Op(Link::Vetoes, vetoed) => _ = self.vetoed.insert((vetoed, op)),
             Effect::Op(Link::Release, released) => _ = self.released.insert((released, op)),
-            Effect::Number(Link::Soft, number) => self.index_soft(op, number),
             Effect::Settles(index) => {
                 self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
             }

@@ -11,8 +11,8 @@ mod lanes;
 mod levels;
 mod naming;
 mod outlook;
+mod relations;
 pub(crate) mod strokes;
-mod switches;
 mod walk;
 mod way;
 mod weights;
@@ -35,7 +35,7 @@ pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
 pub(crate) use way::Way;
 
-use crate::change::{Opening, Role, WORD_RULES};
+use crate::change::{Opening, Role};
 use crate::ids::tag_of;
 use crate::local::{ChainIx, Lv, Op, Ops, RunIx, Slot, Slots, Span, Target};
 use crate::snug::Snug;
@@ -64,10 +64,6 @@ pub(crate) struct History {
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
     pub created: bool,
-    /// Some run is under the rules for words, so the text is read by them.
-    pub has_words: bool,
-    /// The slots that were written as soft spaces under those rules.
-    soft: BTreeSet<Slot>,
     /// How many characters all chains hold.
     pub chars: usize,
     pub chains: Vec<Chain>,
@@ -156,7 +152,6 @@ impl History {
             Role::Attributes => {}
         }
         self.created |= opening.role == Role::Import;
-        self.has_words |= opening.rules == WORD_RULES;
         self.runs.push_snug(Run { id, opening, chains: SmallVec::new(), closed_ms: None, targets: Vec::new() });
     }
 

@@ -14,7 +14,6 @@ use super::{Cuts, History, cut_of};
 use crate::change::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
 use crate::checkout::holds_others;
 use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Span, Target};
-use crate::words::{How, MORE, SOFT};
 use crate::{Error, RunId};
 
 const DANGLING: Error = Error::Malformed("a change names something that its ancestors do not hold");
@@ -426,10 +425,6 @@ impl<'a> Resolver<'a> {
                 if (edges & 1 == 0 || of.text.starts_with(' ')) && (edges & 2 == 0 || of.text.ends_with(' ')) =>
             {
                 Effect::Number(Link::Soft, edges)
-            }
-            WireEffect::Number(Link::Soft, SOFT) if of.text == " " => Effect::Number(Link::Soft, SOFT),
-            WireEffect::Number(Link::Soft, kind) if kind == MORE || How::from_number(kind).is_some() => {
-                Effect::Number(Link::Soft, kind)
             }
             WireEffect::Number(Link::Marker, 0) if of.text.len() == 1 => Effect::Number(Link::Marker, 0),
             WireEffect::Number(link @ (Link::Aside | Link::Adjusted | Link::NextLine), number) => {

@@ -43,7 +43,6 @@ mod survey;
 mod ties;
 mod unauthorized;
 mod window;
-mod worded;
 
 pub use clauses::Clauses;
 pub use merged::WordSearch;

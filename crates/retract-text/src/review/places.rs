@@ -69,8 +69,7 @@ impl Document {
     pub fn places(&self) -> Report {
         let (view, past) = (self.view(), Past::new(self.view()));
         let merged = view.merged(&past);
-        let places = view.places(past, merged);
-        if self.history.has_words { Report { kept: view.kept_by_all(), ..places } } else { places }
+        view.places(past, merged)
     }
 
     /// The same after a search, which has made that pass.
@@ -253,7 +252,7 @@ impl<'v> View<'v> {
     /// All that standing reverts found, and then where undos were not exact.
     fn marking(self, past: Past<'v>) -> impl Iterator<Item = Findings<'v>> {
         let all = self.standing_reverts().map(|it| (it, true)).chain(self.undone_reverts().map(|it| (it, false)));
-        all.take_while(|_| !is_spent() && !self.history.has_words).filter_map(move |(revert, stands)| {
+        all.take_while(|_| !is_spent()).filter_map(move |(revert, stands)| {
             let findings = self.findings(&past, revert).into_iter().find(|it| it.survey.scene.taken == stands)?;
             Some(if stands { findings } else { findings.left_by_undo() })
         })

@@ -45,9 +45,6 @@ impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
-        if self.history.has_words {
-            return Ok(Report { kept: view.kept_by_revert(run), ..Report::default() });
-        }
         let past = Past::new(view);
         let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(&past, revert));
         Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, Vec::new(), |_| true) })

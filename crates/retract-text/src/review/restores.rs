@@ -26,8 +26,8 @@ impl Document {
         let head = same_words(old.iter(), new.iter());
         let tail = same_words(old[head..].iter().rev(), new[head..].iter().rev());
         let [left, right] = self.at(&version, |view| {
-            let slot = |at: usize| Some(view.slot_at(at as u32).0).filter(|slot| !slot.is_space());
-            [(0..head).rev().find_map(slot), (new.len() - tail..new.len()).find_map(slot)]
+            let slot = |at: usize| view.slot_at(at as u32).0;
+            [head.checked_sub(1).map(slot), (tail > 0).then(|| slot(new.len() - tail))]
         })?;
         let view = self.view();
         let start = left.map_or(Size::default(), |slot: Slot| view.offset_of(view.point_after(slot)));

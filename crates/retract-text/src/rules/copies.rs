@@ -85,7 +85,7 @@ pub(super) fn veto(sight: Sight, splice: &Splice, deleted: &str) -> Option<Opera
     let mut copies = BTreeSet::<Op>::new();
     view.each_visible(at..at + splice.delete as u32, |slots| {
         let mut next = slots.first();
-        while next.n < slots.end && !next.is_space() && !sight.is_own(slots.chain) {
+        while next.n < slots.end && !sight.is_own(slots.chain) {
             copies.insert(history.writer(next));
             next.n = history.written(history.writer(next).into()).end;
         }

@@ -65,7 +65,7 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_ad
 /// Writes a paste that begins with line ends as a move, if its cut took those, or the ones after its text instead.
 pub(super) fn complete_with_other_ends(draft: &mut Draft, splice: &Splice, may_adjust: bool) -> bool {
     let Splice { at, delete, insert } = *splice;
-    if delete > 0 || !insert.starts_with(is_line_end) || insert.trim().is_empty() || draft.is_on_words() {
+    if delete > 0 || !insert.starts_with(is_line_end) || insert.trim().is_empty() {
         return false;
     }
     let cut = turns::spellings(insert)

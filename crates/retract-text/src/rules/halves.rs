@@ -114,7 +114,7 @@ impl Half {
         let is_edge = |from, forward| {
             let each =
                 sight.walk(from, forward).flat_map(|(one, _)| in_order(one.slots, forward).map(move |it| (one, it)));
-            let text = each.take(MOST_HIDDEN).filter(|(one, slot)| one.form == Form::Text && !slot.is_space());
+            let text = each.take(MOST_HIDDEN).filter(|(one, _)| one.form == Form::Text);
             let mut signs = text.filter(|&(_, slot)| !is_blank(history.char(slot)));
             signs.find(did_show).is_none_or(|(_, slot)| is_line_end(history.char(slot)))
         };

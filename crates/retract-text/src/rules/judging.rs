@@ -86,7 +86,7 @@ pub(crate) fn write_with_claims_alone(draft: &mut Draft, operation: &Operation) 
     let cut = || operation.effects.iter().filter_map(halves::deleted);
     let deleted = cut().next().zip(cut().next_back()).map(|(first, last)| (first.first(), last.last()));
     let first = slots.each().next().or(deleted.map(|(first, _)| first));
-    let Some(start) = first.filter(|_| !draft.is_on_words()).map(|it| draft.sight().offset_of(it)) else {
+    let Some(start) = first.map(|it| draft.sight().offset_of(it)) else {
         return slots;
     };
     let (written, cut_len) = (start..start + slots.len(), cut().map(|it| it.len() as usize).sum());

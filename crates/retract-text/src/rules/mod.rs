@@ -62,13 +62,11 @@ use attempt::Wanted;
 
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Operation};
-use crate::words::How;
 use crate::{Splice, Step};
 
 /// Writes one step, whose offsets count characters. Only the last step of a request may leave another text than it
 /// spells out, since the offsets of any after it would be wrong.
 pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
-    draft.how = if matches!(step, Step::Typed(_)) { How::Typed } else { How::Compared };
     match step {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32, true),
         Step::Pasted(splice, cut) if is_last && named_cut::write(draft, &splice, &cut) => {}

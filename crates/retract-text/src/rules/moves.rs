@@ -27,7 +27,7 @@ pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: boo
     }
     let sight = draft.sight();
     let ends = turns::ends_left(sight, range.start, range.len() as u32);
-    let is_turned = !draft.is_on_words() && turns::can_bring_own_end(sight, to, &ends);
+    let is_turned = turns::can_bring_own_end(sight, to, &ends);
     let by = if is_turned { ends.chars().count() as u32 } else { 0 };
     draft.turned_past = is_turned.then(|| draft.view().slot_at(to + by - 1).0);
     write_as_it_is(draft, range.start + by..range.end + by, to + by, is_asked);
@@ -109,9 +109,6 @@ impl Plan {
                 write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
             let old_place = slot_before(draft.view(), slots[1]);
             draft.write(&operation);
-            if draft.is_on_words() {
-                return;
-            }
             let before = slot_before(draft.view(), slots[1]);
             guard_seam(draft, left, old_place, false);
             for (offset, after) in [(arrives, before), (arrives + len, Some(slots[0]))] {

@@ -12,7 +12,6 @@ use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
-use crate::words::How;
 
 /// How much text on each side shows the comparison which lines and values are whole, and how long a sentence can be.
 const CONTEXT: usize = 1_000;
@@ -35,10 +34,6 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
         match difference {
             Difference::Move { at, len, to } => {
                 moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32, false)
-            }
-            Difference::Restyle(ref one) | Difference::Splice(ref one) if draft.is_on_words() => {
-                draft.how = if matches!(difference, Difference::Restyle(_)) { How::Restyled } else { How::Pasted };
-                splice::write(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert });
             }
             Difference::Restyle(one) => {
                 restyle(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert })

@@ -99,7 +99,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     let outside = carried.iter().rev().fold(to, |at, (range, _)| if range.end == at { range.start } else { at });
     let before = outside.checked_sub(1).map(|offset| view.slot_at(offset).0);
     let spaces = soft_spaces_beside(view, &carried);
-    let is_plain = is_same && pieces.len() == 1 && staying == 0 && was.is_empty() && !draft.is_on_words();
+    let is_plain = is_same && pieces.len() == 1 && staying == 0 && was.is_empty();
     let line = is_plain.then(|| ByHand::of(draft.sight(), cut.first(), pieces[0].1.ends, to)).flatten();
     cut.withdraw_with(draft, line.as_ref().map_or(&[], |line| &line.edits));
     rivals.overrule(draft);

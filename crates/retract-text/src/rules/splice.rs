@@ -10,7 +10,6 @@ use crate::Splice;
 use crate::checkout::{Standing, would_touch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Operation, Origins, Slot, Slots};
-use crate::words::{self, How};
 
 /// A splice of more lines is not written line by line.
 const MOST_LINES: usize = 2_000;
@@ -18,9 +17,6 @@ const MOST_LINES: usize = 2_000;
 /// Writes a splice. Lines that it only inserts, or only deletes, are an operation each, so that a reviewer can take
 /// back one clause of several.
 pub(super) fn write(draft: &mut Draft, splice: &Splice) {
-    if draft.is_on_words() {
-        return write_lines(draft, splice);
-    }
     let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
     write_lines(draft, &without_mended_letters(draft, splice));
     if !draft.confirm(start, &[Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }]) {
@@ -137,9 +133,6 @@ pub(super) fn origins(draft: &Draft, at: u32, text: &str) -> Origins {
 
 /// Writes a splice with the pins that it needs, and nothing else.
 pub(super) fn write_bare(draft: &mut Draft, splice: &Splice, aside: Option<Aside>) {
-    if draft.is_on_words() {
-        return words::write_splice(draft, splice, How::Compared, aside.map(Aside::effect));
-    }
     let (mut operation, _) = operation(draft, splice);
     operation.effects.insert_many(0, aside.map(Aside::effect));
     draft.holding_spaces(|draft| _ = draft.write(&operation));
@@ -160,9 +153,6 @@ fn out_of_row(draft: &Draft, operation: &Operation) -> Option<Origins> {
 }
 
 fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
-    if draft.is_on_words() {
-        return words::write_splice(draft, splice, draft.how, note);
-    }
     if splice.delete == 0 && !splice.insert.is_empty() {
         late_turns::fetch_own_end(draft, splice.at as u32, splice.insert);
     }

@@ -46,9 +46,9 @@ impl Turned {
 
 /// Has a splice written, turned if it is to be.
 pub(super) fn write(draft: &mut Draft, splice: &Splice, write: impl FnOnce(&mut Draft, &Splice)) {
-    let back = (!draft.is_on_words()).then(|| turned_back(draft.sight(), splice)).flatten();
+    let back = turned_back(draft.sight(), splice);
     let splice = &back.as_ref().map_or(*splice, |(at, insert)| Splice { at: *at, delete: 0, insert });
-    let turned = (!draft.is_on_words()).then(|| Turned::of(draft.sight(), splice)).flatten();
+    let turned = Turned::of(draft.sight(), splice);
     let Some(Turned { at, delete, insert }) = turned else { return write(draft, splice) };
     let (start, end) = (draft.progress(), draft.view().slot_at(at as u32 - 1).0);
     draft.turned_past = (delete == 0).then_some(end);

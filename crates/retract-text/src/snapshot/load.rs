@@ -15,7 +15,6 @@ struct Loader<'a> {
     from: Columns<Reader<'a>>,
     format: u8,
     history: History,
-    is_irregular: bool,
 }
 
 fn require(holds: bool) -> Result<(), Error> {
@@ -36,7 +35,7 @@ fn holds_op(history: &History, op: Op) -> bool {
 }
 
 pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Error> {
-    let mut loader = Loader { from, format, history: History::default(), is_irregular: false };
+    let mut loader = Loader { from, format, history: History::default() };
     loader.tables()?;
     let chains = loader.from.tables.count()?;
     loader.history.chains.reserve_loaded(chains);
@@ -48,8 +47,7 @@ pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Er
     let fragments = loader.fragments()?;
     require(loader.from.each().iter().all(|(_, column)| column.is_empty()))?;
     let mut history = loader.history;
-    let mut present = index(&mut history, fragments)?;
-    present.is_irregular = loader.is_irregular;
+    let present = index(&mut history, fragments)?;
     history.chains.iter_mut().for_each(Chain::rest);
     Ok(Document { history, present, ..Document::default() })
 }
@@ -186,12 +184,6 @@ impl Loader<'_> {
             ends.note(place, fragment.slots);
             fragments.push(fragment);
         }
-        self.is_irregular = self.history.has_words && from.tables.byte()? != 0;
-        let mut index = 0_usize;
-        for _ in 0..if self.history.has_words { from.tables.count()? } else { 0 } {
-            index = index.saturating_add(from.tables.u32()? as usize);
-            fragments.get_mut(index).ok_or(DAMAGED)?.set(Fragment::PARTED, true);
-        }
         Ok(fragments)
     }
 }
@@ -215,8 +207,7 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
                             | Effect::Keep(_)
                             | Effect::Excuse(_)
                             | Effect::Right(_)
-                            | Effect::Number(Link::Lean | Link::Aside | Link::NextLine, _)
-                            | Effect::Number(Link::Soft, ..4)
+                            | Effect::Number(..)
                             | Effect::Op(Link::Judges, _)
                     )
                 };

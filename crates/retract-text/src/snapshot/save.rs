@@ -104,9 +104,7 @@ impl Columns<Vec<u8>> {
     fn fragments(&mut self, document: &Document) {
         // Where the last fragment of each chain ended. The next usually starts near there.
         let (mut near, mut ends, mut count) = (vec![0; document.history.chains.len()], Ends::default(), 0);
-        let mut parted = Vec::new();
         for fragment in document.present.stored_fragments() {
-            parted.extend(fragment.has(Fragment::PARTED).then_some(count));
             let (slots, last_chain) = (fragment.slots, ends.0[0].0);
             let known = ends.0.iter().position(|&end| end == (slots.chain, slots.start));
             let from = known.unwrap_or(Ends::KEPT + usize::from(slots.chain != last_chain));
@@ -125,11 +123,5 @@ impl Columns<Vec<u8>> {
             count += 1;
         }
         self.tables.varint(count);
-        if document.history.has_words {
-            let mut last = 0;
-            self.tables.byte(document.present.is_irregular.into());
-            self.tables.varint(parted.len() as u64);
-            parted.into_iter().for_each(|index| self.tables.varint(index - std::mem::replace(&mut last, index)));
-        }
     }
 }

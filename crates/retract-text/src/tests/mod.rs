@@ -29,7 +29,6 @@ mod rules;
 mod spans;
 mod splices;
 mod twins;
-mod words;
 mod work;
 
 use std::cell::Cell;

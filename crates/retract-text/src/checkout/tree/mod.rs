@@ -27,7 +27,7 @@ const FAN: usize = if cfg!(test) { 4 } else { 16 };
 const NONE: u32 = u32::MAX;
 
 /// A fragment's place. Any change to the tree outdates it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cursor {
     leaf: u32,
     index: u32,

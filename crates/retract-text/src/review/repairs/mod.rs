@@ -125,9 +125,6 @@ impl Checkout {
         decided: Decided,
         suppose: impl Fn(&mut Self, bool, &mut Watch),
     ) -> Vec<Decision> {
-        if history.has_words {
-            return Vec::new();
-        }
         let (turned, mut patches) = (turn.edits(history), Patches::new());
         let calm = Calm::new(self.view(history), &turned);
         let disturbed = (!turn.parts_open_run(history)).then(|| calm.disturbed(turn.held, turn.lifted)).flatten();
