@@ -149,6 +149,45 @@ impl Namer {
     }
 }
 
+/// A field's code, by its words.
+pub struct Code<'a> {
+    text: &'a str,
+    words: Vec<Range<usize>>,
+}
+
+impl<'a> Code<'a> {
+    pub fn of(text: &'a str) -> Self {
+        Self { text, words: words(text) }
+    }
+
+    /// Its first word, in capitals.
+    pub fn kind(&self) -> String {
+        self.word(0).to_ascii_uppercase()
+    }
+
+    /// Without its quotation marks. Empty past the end.
+    pub fn word(&self, index: usize) -> &'a str {
+        self.words.get(index).map_or("", |it| self.text[it.clone()].trim_matches('"'))
+    }
+
+    /// All that follows so many words.
+    pub fn after(&self, words: usize) -> &'a str {
+        self.words.get(words - 1).map_or("", |last| &self.text[last.end..])
+    }
+
+    /// The values that a switch such as `\f` has.
+    pub fn switches(&self, name: &str) -> impl Iterator<Item = &'a str> {
+        (1..self.words.len()).filter_map(move |index| {
+            let (own, value) = self.word(index).split_at_checked(name.len())?;
+            own.eq_ignore_ascii_case(name).then(|| if value.is_empty() { self.word(index + 1) } else { value })
+        })
+    }
+
+    pub fn switch(&self, name: &str) -> Option<&'a str> {
+        self.switches(name).next()
+    }
+}
+
 /// The bytes of a code's words, quoted phrases, switches and, in a formula, signs.
 fn words(code: &str) -> Vec<Range<usize>> {
     let (mut all, mut rest) = (Vec::new(), code.trim_start());

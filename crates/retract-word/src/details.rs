@@ -64,6 +64,8 @@ pub(crate) struct Details {
     /// What objects hold and do not show: hidden words, codes, and other files or their paths.
     pub hidden: BTreeMap<Atom, String>,
     pub namer: Namer,
+    /// The first atoms of the fields that Word must not update.
+    pub locked_fields: BTreeSet<Atom>,
     /// By link, control or tag: those of its words, as [`essence`], that its address or its properties repeat.
     pub echoes: FxHashMap<FrameIx, Vec<String>>,
     /// The column of its table's grid at which each cell begins.

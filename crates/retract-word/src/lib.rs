@@ -30,6 +30,7 @@ mod details;
 mod error;
 mod layout;
 mod map;
+mod numerals;
 mod package;
 mod pictures;
 mod pour;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::details::{Details, LayerIx};
+use crate::read::Edition;
 use crate::xml::Bytes;
 
 const FORMAT: u8 = 1;
@@ -45,6 +46,8 @@ pub struct Map {
     pub(crate) addresses: BTreeMap<FrameIx, String>,
     #[serde(skip)]
     pub(crate) more: More,
+    #[serde(skip)]
+    pub(crate) edition: Edition,
     /// Empty in a map that was decoded, so that one serves neither an export nor a comparison.
     #[serde(skip)]
     pub(crate) details: Details,
@@ -61,6 +64,22 @@ pub(crate) struct More {
     pub shifts: BTreeMap<(u32, u32), bool>,
     /// The format and the first number of footnotes and of endnotes, unless they are the usual ones.
     pub notes: [Option<(String, u32)>; 2],
+    /// By their first atoms.
+    pub list_fields: BTreeMap<Atom, ListField>,
+    /// By row, the columns of its table's grid that it leaves out before its first cell.
+    pub late_rows: BTreeMap<FrameIx, u32>,
+}
+
+/// A `LISTNUM` or `AUTONUM` field, which counts in a list as a paragraph does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ListField {
+    /// It counts there if it names that list, or if no other has come before.
+    pub list: u32,
+    pub is_named: bool,
+    pub level: Option<u8>,
+    pub start: Option<u32>,
+    /// Its level is that of its paragraph as a heading, or else one below the last heading's.
+    pub is_by_heading: bool,
 }
 
 /// From the character `at` on, a text's characters are consecutive atoms.
@@ -413,6 +432,11 @@ impl Map {
     /// A frame and those around it, from the inside out.
     pub(crate) fn around(&self, frame: FrameIx) -> impl Iterator<Item = FrameIx> {
         std::iter::successors(Some(frame), |&frame| self.frame(frame).parent)
+    }
+
+    /// The columns that a row leaves out before its first cell.
+    pub(crate) fn skipped(&self, row: FrameIx) -> u32 {
+        self.more.late_rows.get(&row).map_or(0, |&columns| columns.min(crate::layout::MOST_COLUMNS as u32))
     }
 
     pub(crate) fn layer_of(&self, frame: FrameIx) -> Option<LayerIx> {

@@ -93,6 +93,18 @@ fn opened_tags(xml: &str) -> usize {
     depths.max().unwrap_or(0)
 }
 
+/// Whether a namespace is of Word's own markup, and not another program's.
+pub fn is_words_own(uri: &str) -> bool {
+    const STARTS: [&str; 5] = [
+        "http://schemas.openxmlformats.org/",
+        "http://schemas.microsoft.com/",
+        "urn:schemas-microsoft-com:",
+        "http://www.w3.org/",
+        "http://purl.org/dc/",
+    ];
+    STARTS.iter().any(|start| uri.starts_with(start))
+}
+
 /// The name of an element of Word's main namespace. Any other node has an empty one.
 pub fn name<'a>(node: Node<'_, 'a>) -> &'a str {
     let tag = node.tag_name();

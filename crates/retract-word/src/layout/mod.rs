@@ -137,7 +137,7 @@ impl<'a> Layout<'a> {
         if !strays.is_empty() {
             layout = without(&strays);
         }
-        numbers::count(map, &mut layout.lines);
+        layout.count();
         layout.flows = tree::flows(&mut layout);
         layout
     }

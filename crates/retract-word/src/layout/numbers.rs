@@ -3,7 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Layout, Line};
-use crate::map::FrameIx;
+use crate::map::{FrameIx, ListField, Look};
+use crate::numerals::spell;
 use crate::read::bullet;
 use crate::{LONGEST_LABEL, Map, label};
 
@@ -15,41 +16,94 @@ pub struct Number {
     counts: [u32; 9],
 }
 
-/// A paragraph's part, and its list and level if it has those.
-type Listing = (FrameIx, Option<(u32, u8)>);
+/// What counts in a paragraph.
+#[derive(Clone)]
+struct Listing {
+    part: FrameIx,
+    look: Look,
+    fields: Vec<ListField>,
+}
 
 impl Layout<'_> {
     /// Gives the numbers of any lines, each of which is like the one of this text with some index. A bullet is none.
     pub fn counter(&self) -> impl Fn(&[usize]) -> Vec<Option<String>> + use<> {
         let map = Map { lists: self.map.lists.clone(), levels: self.map.levels.clone(), ..Map::default() };
         let lines = self.lines.split_inclusive(|line| !line.is_in_field(&self.tokens));
-        let listings = |lines: &[Line]| Vec::from_iter(lines.iter().map(|it| (it.path[0], self.mark(it).look.list)));
-        let lines = Vec::from_iter(lines.map(listings));
+        let lines = Vec::from_iter(lines.map(|lines| Vec::from_iter(lines.iter().map(|it| self.listing(it)))));
         move |likes| {
-            let mut next = counting(&map);
-            let numbers = likes.iter().map(|&like| lines.get(like)?.iter().fold(None, |_, &listing| next(listing)));
+            let mut counter = Counter::of(&map);
+            let numbers = likes.iter().map(|&like| lines.get(like)?.iter().fold(None, |_, it| counter.line(it).0));
             numbers.map(|number| number.filter(|it| !it.is_bullet(&map)).map(|it| it.printed(&map))).collect()
+        }
+    }
+
+    /// Each with its index among the objects.
+    fn list_fields(&self, line: &Line) -> impl Iterator<Item = (usize, ListField)> {
+        let all = &self.map.more.list_fields;
+        let before =
+            |token: usize| if all.is_empty() { 0 } else { self.objects.partition_point(|it| it.token < token) };
+        (before(line.tokens.start)..before(line.tokens.end))
+            .filter_map(|index| Some((index, *all.get(&self.objects[index].object.atoms.start)?)))
+    }
+
+    fn listing(&self, line: &Line) -> Listing {
+        let fields = self.list_fields(line).map(|(_, field)| field).collect();
+        Listing { part: line.path[0], look: self.mark(line).look, fields }
+    }
+
+    pub(super) fn count(&mut self) {
+        let mut counter = Counter::of(self.map);
+        for index in 0..self.lines.len() {
+            let (own, of_fields) = counter.line(&self.listing(&self.lines[index]));
+            self.lines[index].number = own;
+            for ((object, _), number) in Vec::from_iter(self.list_fields(&self.lines[index]).zip(of_fields)) {
+                self.objects[object].changed = Some(number.printed(self.map));
+            }
         }
     }
 }
 
-pub fn count(map: &Map, lines: &mut [Line]) {
-    let mut next = counting(map);
-    lines.iter_mut().for_each(|line| line.number = next((line.path[0], map.paragraphs[line.paragraph].look.list)));
+/// Lists count by their abstract list, and each part by itself.
+struct Counter<'a> {
+    map: &'a Map,
+    counts: FxHashMap<(FrameIx, u32), [Option<u32>; 9]>,
+    restarted: FxHashSet<(u32, usize)>,
+    last: Option<Number>,
+    /// That of the last heading with an `AUTONUM` field, from 1.
+    heading: u8,
 }
 
-/// Lists count by their abstract list, and each part by itself.
-fn counting(map: &Map) -> impl FnMut(Listing) -> Option<Number> {
-    let (mut counters, mut used) = (FxHashMap::<_, [Option<u32>; 9]>::default(), FxHashSet::default());
-    move |(part, listed)| {
-        let (list, level) = listed?;
-        let (own, level) = (&map.lists[list as usize], usize::from(level));
-        let counts = counters.entry((part, own.counter)).or_default();
+impl<'a> Counter<'a> {
+    fn of(map: &'a Map) -> Self {
+        Self { map, counts: FxHashMap::default(), restarted: FxHashSet::default(), last: None, heading: 0 }
+    }
+
+    /// The numbers of a paragraph and of its fields.
+    fn line(&mut self, Listing { part, look, fields }: &Listing) -> (Option<Number>, Vec<Number>) {
+        let own = look.list.map(|(list, level)| self.next(*part, list, level.into(), None));
+        let mut numbers = Vec::<Number>::new();
+        for field in fields {
+            let list = self.last.filter(|_| !field.is_named).map_or(field.list, |last| last.list);
+            // The first in a numbered paragraph is one level down, and any other goes on at the level before it.
+            let below = usize::from(own.is_some() && numbers.is_empty());
+            let mut level = self.last.filter(|last| last.list == list).map_or(0, |last| last.level + below);
+            if field.is_by_heading {
+                self.heading = look.heading.unwrap_or(self.heading);
+                level = (self.heading - u8::from(look.heading.is_some())).into();
+            }
+            numbers.push(self.next(*part, list, field.level.map_or(level, usize::from).min(8), field.start));
+        }
+        (own, numbers)
+    }
+
+    fn next(&mut self, part: FrameIx, list: u32, level: usize, given: Option<u32>) -> Number {
+        let (map, own) = (self.map, &self.map.lists[list as usize]);
+        let counts = self.counts.entry((part, own.counter)).or_default();
         let start = |level: usize| own.restarts[level].or(map.level(list, level).map(|it| it.start)).unwrap_or(1);
-        if own.restarts[level].is_some() && used.insert((list, level)) {
+        if own.restarts[level].is_some() && self.restarted.insert((list, level)) {
             counts[level] = None;
         }
-        counts[level] = Some(counts[level].map_or(start(level), |count| count.saturating_add(1)));
+        counts[level] = given.or(Some(counts[level].map_or(start(level), |count| count.saturating_add(1))));
         for (other, count) in counts.iter_mut().enumerate() {
             if other < level {
                 count.get_or_insert(start(other));
@@ -57,7 +111,7 @@ fn counting(map: &Map) -> impl FnMut(Listing) -> Option<Number> {
                 *count = None;
             }
         }
-        Some(Number { list, level, counts: counts.map(|count| count.unwrap_or(0)) })
+        *self.last.insert(Number { list, level, counts: counts.map(|count| count.unwrap_or(0)) })
     }
 }
 
@@ -84,7 +138,7 @@ impl Number {
             let format = map.level(self.list, named).map_or("decimal", |it| &it.format);
             if named <= level {
                 let is_legal = own.is_legal && !matches!(format, "decimalZero" | "none");
-                out.push_str(&spell(self.counts[named], if is_legal { "decimal" } else { format }));
+                out.push_str(&spell(self.counts[named], if is_legal { "decimal" } else { format }, map.edition));
                 highest = highest.min(named);
             }
         }
@@ -107,77 +161,4 @@ impl Number {
         let is_one_list = map.lists[self.list as usize].counter == map.lists[other.list as usize].counter;
         (0..=self.level.min(other.level)).take_while(|&it| is_one_list && self.counts[it] == other.counts[it]).count()
     }
-}
-
-pub fn spell(count: u32, format: &str) -> String {
-    let repeated = |letters: &str| {
-        let (index, len) = (count as usize - 1, letters.chars().count());
-        letters.chars().nth(index % len).into_iter().cycle().take(index / len + 1).collect::<String>()
-    };
-    let capital = |words: String| words[..1].to_uppercase() + &words[1..];
-    match format {
-        "none" | "bullet" => String::new(),
-        "decimalZero" => format!("{count:02}"),
-        "numberInDash" => format!("- {count} -"),
-        _ if !(1..4000).contains(&count) => count.to_string(),
-        "lowerLetter" => repeated("abcdefghijklmnopqrstuvwxyz"),
-        "upperLetter" => spell(count, "lowerLetter").to_uppercase(),
-        "russianLower" => repeated("абвгдежзиклмнопрстуфхцчшщыэюя"),
-        "russianUpper" => spell(count, "russianLower").to_uppercase(),
-        "chicago" => repeated("*†‡§"),
-        "lowerRoman" => roman(count),
-        "upperRoman" => roman(count).to_uppercase(),
-        "ordinal" => {
-            let words = ordinal(count);
-            format!("{count}{}", &words[words.len() - 2..])
-        }
-        "cardinalText" => capital(cardinal(count)),
-        "ordinalText" => capital(ordinal(count)),
-        "decimalEnclosedCircle" if count <= 20 => char::from_u32('①' as u32 + count - 1).into_iter().collect(),
-        "decimalFullWidth" => count.to_string().chars().filter_map(|c| char::from_u32(c as u32 + 0xfee0)).collect(),
-        "chineseCounting" | "chineseCountingThousand" | "japaneseCounting" | "taiwaneseCountingThousand"
-            if count < 100 =>
-        {
-            let digit = |digit: u32| "一二三四五六七八九".chars().nth((digit as usize).wrapping_sub(1));
-            let signs = [digit(count / 10).filter(|_| count >= 20), (count >= 10).then_some('十'), digit(count % 10)];
-            signs.into_iter().flatten().collect()
-        }
-        _ => count.to_string(),
-    }
-}
-
-fn roman(count: u32) -> String {
-    const DIGITS: [&str; 10] = ["", "0", "00", "000", "01", "1", "10", "100", "1000", "02"];
-    let place = |(unit, signs): (u32, &'static [u8])| {
-        DIGITS[(count / unit % 10) as usize].bytes().map(move |sign| char::from(signs[usize::from(sign - b'0')]))
-    };
-    [(1000, &b"m"[..]), (100, b"cdm"), (10, b"xlc"), (1, b"ivx")].into_iter().flat_map(place).collect()
-}
-
-fn cardinal(count: u32) -> String {
-    const SMALL: &str = "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen \
-                         seventeen eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety";
-    let word = |index: u32| SMALL.split(' ').nth(index as usize).unwrap_or_default().to_owned();
-    let (first, joint, rest) = match count {
-        0..20 => return word(count - 1),
-        20..100 => (word(17 + count / 10), "-", count % 10),
-        100..1000 => (cardinal(count / 100) + " hundred", " ", count % 100),
-        _ => (cardinal(count / 1000) + " thousand", " ", count % 1000),
-    };
-    if rest == 0 { first } else { first + joint + &cardinal(rest) }
-}
-
-fn ordinal(count: u32) -> String {
-    let endings = [
-        ("one", "first"),
-        ("two", "second"),
-        ("three", "third"),
-        ("ve", "fth"),
-        ("eight", "eighth"),
-        ("nine", "ninth"),
-        ("y", "ieth"),
-    ];
-    let words = cardinal(count);
-    let irregular = endings.iter().find_map(|(old, new)| Some([words.strip_suffix(old)?, new].concat()));
-    irregular.unwrap_or_else(|| words + "th")
 }

@@ -41,6 +41,8 @@ pub struct Cell {
     pub column: u32,
     /// How many columns of the table's grid it takes.
     pub span: u32,
+    /// How many of those its row leaves out before its first cell.
+    pub skipped: u32,
     /// It is merged with the cell above, whose words count for it too.
     pub is_covered: bool,
 }

@@ -2,9 +2,11 @@
 
 use rustc_hash::FxHashMap;
 
-use super::numbers::spell;
 use super::{Layout, Showing};
+use crate::codes::Code;
 use crate::map::{FrameKind, NOTE_FORMATS, ObjectKind, Reference, Shows};
+use crate::numerals::{of_switch, spell};
+use crate::read::Edition;
 use crate::{Map, State};
 
 /// A reference to more words than this keeps its stored result.
@@ -26,8 +28,31 @@ impl Layout<'_> {
             self.references.get_or_init(|| self.objects.iter().filter(|it| it.object.reference.is_some()).count());
         match self.whole_value(showing, reference) {
             Value::Is(words) if words.chars().count() * count > MOST_TARGETED => Value::Unknown,
+            Value::Is(words) if self.map.edition == Edition::Latest => Value::Is(self.formatted(showing, words)),
             value => value,
         }
+    }
+
+    /// As the `\*` switches of its field ask.
+    fn formatted(&self, showing: &Showing, words: String) -> String {
+        let capital = |word: &str| {
+            let mut chars = word.chars();
+            String::from_iter(chars.next().into_iter().flat_map(char::to_uppercase).chain(chars))
+        };
+        let code = self.map.code(showing.object);
+        Code::of(&code).switches("\\*").fold(words, |words, name| {
+            match (&name.to_ascii_lowercase()[..], words.parse()) {
+                ("upper", _) => words.to_uppercase(),
+                ("lower", _) => words.to_lowercase(),
+                ("firstcap", _) => capital(&words),
+                ("caps", _) => words.split_inclusive(' ').map(capital).collect(),
+                ("cardtext" | "ordtext", Ok(count)) if let Some(it) = of_switch(name) => {
+                    spell(count, it, Edition::Latest).to_lowercase()
+                }
+                (_, Ok(count)) if let Some(format) = of_switch(name) => spell(count, format, Edition::Latest),
+                _ => words,
+            }
+        })
     }
 
     fn whole_value(&self, showing: &Showing, reference: &Reference) -> Value {
@@ -108,6 +133,7 @@ impl Layout<'_> {
         for index in others.into_iter().chain(references) {
             let showing @ Showing { object, token, .. } = &self.objects[index];
             self.objects[index].changed = match (object.kind, &object.reference) {
+                _ if showing.changed.is_some() => continue,
                 (_, Some(reference)) => match self.value(showing, reference) {
                     Value::Is(now) if now != object.shown && !reference.stale_for.contains(&now) => Some(now),
                     _ => None,
@@ -117,7 +143,7 @@ impl Layout<'_> {
                     let which = usize::from(object.kind == ObjectKind::Endnote);
                     let own = self.map.more.notes[which].as_ref();
                     let (format, first) = own.map_or((NOTE_FORMATS[which], 1), |(format, first)| (format, *first));
-                    let number = format!("[{}]", spell(first.saturating_add(counts[which]), format));
+                    let number = format!("[{}]", spell(first.saturating_add(counts[which]), format, self.map.edition));
                     counts[which] += 1;
                     numbers.insert(object.atoms.start, number.clone());
                     Some(number)

@@ -109,6 +109,7 @@ impl Builder<'_> {
         let above = rustc_hash::FxHashSet::from_iter(std::mem::take(merges));
         let (frame, map, mut next) = (self.lines[lines.start].path[depth], self.map, lines.start);
         let FrameKind::Row { cells, .. } = &map.frame(frame).kind else { unreachable!("a table holds only rows") };
+        let skipped = map.skipped(frame);
         let cell = |(column, &frame): (u32, &FrameIx)| {
             let inner = (next < lines.end).then(|| self.next_frame(next, depth)).flatten();
             let inner = inner.filter(|&inner| self.lines[next].path[inner] == frame);
@@ -124,7 +125,7 @@ impl Builder<'_> {
             let merge = first.filter(|_| !self.lines[own.clone()].iter().any(is_written));
             merges.push(merge.unwrap_or(frame));
             let is_covered = merge.is_some_and(|merge| above.contains(&merge));
-            self.flow(frame, own, inner.unwrap_or(depth), Some(Cell { table, row, column, span, is_covered }))
+            self.flow(frame, own, inner.unwrap_or(depth), Some(Cell { table, row, column, span, skipped, is_covered }))
         };
         let cells = (0..).zip(cells).map(cell).collect();
         Row { frame, lines: lines.start..next, cells }

@@ -302,7 +302,7 @@ fn cells_of<'a, 'b, 'c>(
         let (cells, mut passed) = (row.chunk_by(|a, b| a.cell == b.cell), 0);
         Vec::from_iter(cells.filter_map(|own| Some((own, own[0].cell?))).map(|(own, cell)| {
             let further = MOST_COLUMNS.min(passed + (cell.span as usize).clamp(1, MOST_COLUMNS) - 1);
-            (cell.column as usize + std::mem::replace(&mut passed, further), own)
+            ((cell.skipped + cell.column) as usize + std::mem::replace(&mut passed, further), own)
         }))
     }));
     let fits = |old: usize, new: usize| {

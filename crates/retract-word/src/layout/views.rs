@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::{Block, Cell, Format, Kind, Layout, Object, Paragraph};
+use super::{Block, Cell, Format, Kind, Layout, Object, Paragraph, Row};
 use crate::map::Part;
 use crate::{LINE_BREAK, OBJECT, ObjectKind};
 
@@ -100,10 +100,11 @@ impl Layout<'_> {
         let mut all = vec![None; self.lines.len()];
         for (block, table) in self.flows.iter().flat_map(|flow| &flow.blocks).zip(OUTERMOST..) {
             let Block::Table(own) = block else { continue };
-            for (cells, row) in own.rows.iter().map(|row| &row.cells).zip(0..) {
+            for (Row { cells, frame, .. }, row) in own.rows.iter().zip(0..) {
+                let skipped = self.map.skipped(*frame);
                 for (cell, column) in cells.iter().zip(0..) {
                     let (span, is_covered) = (self.map.frame(cell.frame).kind.columns(), cell.is_covered);
-                    all[cell.lines.clone()].fill(Some(Cell { table, row, column, span, is_covered }));
+                    all[cell.lines.clone()].fill(Some(Cell { table, row, column, span, skipped, is_covered }));
                 }
             }
         }
@@ -143,7 +144,8 @@ fn grid(
             *further = room.min(*further);
             room -= *further;
         }
-        rows.push(Vec::from_iter(cells.into_iter().flat_map(spread)));
+        let skipped = std::iter::repeat_n(String::new(), outer(&row[0]).map_or(0, |it| it.skipped as usize));
+        rows.push(Vec::from_iter(skipped.chain(cells.into_iter().flat_map(spread))));
     }
     let columns = rows.iter().map(Vec::len).max().unwrap_or(1);
     rows[0].resize(columns, String::new());

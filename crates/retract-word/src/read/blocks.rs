@@ -7,7 +7,7 @@ use super::fields::OpenField;
 use super::properties::Properties;
 use super::styles::{Styles, switches};
 use super::tracking::{Revisions, Track};
-use super::{Edition, cuts, objects};
+use super::{Edition, cuts};
 use crate::map::{
     Atom, Bookmark, Control, Frame, FrameIx, FrameKind, Leaf, Map, Mark, Part, Pin, Site, Story, Switches,
 };
@@ -51,6 +51,8 @@ pub struct Reader {
     pub linked: FxHashMap<String, u64>,
     /// What those of them carry that is not shown.
     pub carried: FxHashMap<String, String>,
+    /// The words of its diagrams.
+    pub diagrams: FxHashMap<String, String>,
     pub properties: Properties,
     /// By a table and a column of its grid: the last cell there that continues no merge.
     cells_above: FxHashMap<(FrameIx, u32), FrameIx>,
@@ -208,7 +210,11 @@ impl Reader {
 
     fn note_merge(&mut self, node: Node, row: FrameIx, cell: FrameIx, columns: u32) {
         let skipped = || xml::number(child(node.ancestors().find(|&it| xml::name(it) == "tr")?, "trPr")?, "gridBefore");
-        let next = self.columns.entry(row).or_insert_with(|| skipped().unwrap_or(0));
+        let next = self.columns.entry(row).or_insert_with(|| {
+            let skipped = skipped().unwrap_or(0);
+            self.map.more.late_rows.extend((skipped > 0).then_some((row, skipped)));
+            skipped
+        });
         let column = std::mem::replace(next, next.saturating_add(columns));
         let table = self.map.around(row).find(|&it| matches!(self.map.frame(it).kind, FrameKind::Table));
         let (above, props) =
@@ -300,7 +306,7 @@ impl Reader {
             "bookmarkEnd" | "permEnd" => index = self.open_bookmarks.remove(&id()).unwrap_or(index),
             _ => {
                 self.accepted += cuts::accept_inside(node, self.story_mut());
-                stays = name == "altChunk" || name == "subDoc" || !objects::words(node, self.edition).is_empty();
+                stays = name == "altChunk" || name == "subDoc" || !self.words(node).is_empty();
             }
         }
         if site == Site::Before {

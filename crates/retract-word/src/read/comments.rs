@@ -5,8 +5,6 @@ use std::ops::Range;
 use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
-use super::Edition;
-use super::objects::words;
 use crate::Author;
 use crate::xml;
 
@@ -29,7 +27,7 @@ pub struct Thread {
 pub fn threads(
     comments: Node,
     extended: Option<Node>,
-    edition: Edition,
+    words: impl Fn(Node) -> String,
     range_of: impl Fn(&str) -> Option<Range<u32>>,
 ) -> Vec<Thread> {
     let extended = extended.into_iter().flat_map(xml::elements);
@@ -52,7 +50,7 @@ pub fn threads(
             }
         };
         by_paragraph.extend(said("paraId").map(|id| (id, index)));
-        threads[index].comments.push(Comment { author: Author::of(node), text: words(node, edition) });
+        threads[index].comments.push(Comment { author: Author::of(node), text: words(node) });
     }
     threads
 }

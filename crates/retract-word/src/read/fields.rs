@@ -3,9 +3,13 @@
 
 use std::ops::Range;
 
-use super::Edition;
+use roxmltree::Node;
+
 use super::blocks::{Context, Reader};
+use super::{Edition, objects, resultless};
 use crate::map::{Atom, Embedded, FrameKind, Leaf, ObjectKind, Reference, Shows};
+use crate::numerals::of_switch;
+use crate::xml::child;
 
 /// Word's own limit is 20.
 const DEEPEST: usize = 24;
@@ -17,6 +21,7 @@ pub struct OpenField {
     code: String,
     result: Option<Atom>,
     form_value: Option<String>,
+    is_locked: bool,
 }
 
 impl Reader {
@@ -24,9 +29,21 @@ impl Reader {
         self.object(ObjectKind::Other, String::new(), leaf, context);
     }
 
-    pub fn begin_field(&mut self, leaf: Leaf, form_value: Option<String>, context: Context) {
+    pub fn begin_field(&mut self, leaf: Leaf, node: Node, context: Context) {
+        let form_value = child(node, "ffData").and_then(|data| objects::form_value(data, self.edition));
+        let is_locked =
+            matches!(node.attribute("fldLock"), Some("1" | "true" | "on")) && self.edition == Edition::Latest;
+        self.properties.details.locked_fields.extend(is_locked.then_some(self.chars.len() as Atom));
         let (start, first_span, first_object) = (self.next_atom(), self.map.spans.len(), self.map.objects.len());
-        self.fields.push(OpenField { start, first_span, first_object, code: String::new(), result: None, form_value });
+        self.fields.push(OpenField {
+            start,
+            first_span,
+            first_object,
+            code: String::new(),
+            result: None,
+            form_value,
+            is_locked,
+        });
         self.piece(leaf, context);
     }
 
@@ -67,11 +84,18 @@ impl Reader {
         self.accept_inside(&field);
         let inner = self.map.objects.split_off(field.first_object);
         let is_reference = name == "REF" || matches!(&name[..], "NOTEREF" | "SEQ") && self.edition == Edition::Latest;
+        let stored = self.shown(result.clone(), &inner);
+        let drawn = resultless::shown(&field.code, &stored).filter(|_| self.edition == Edition::Latest);
+        let drawn = drawn.map(|it| if name == "EQ" { self.apart(it, field.start) } else { it });
+        if stored.is_empty() && self.edition == Edition::Latest {
+            self.map.more.list_fields.extend(self.styles.list_field(&field.code).map(|it| (field.start, it)));
+        }
+        let follows = is_reference && field.result.is_some() && !field.is_locked;
         self.map.objects.push(Embedded {
             kind: if name == "TOC" { ObjectKind::Contents } else { ObjectKind::Field },
             chars: self.chars[atoms.start as usize..].iter().collect(),
-            shown: field.form_value.unwrap_or_else(|| self.shown(result.clone(), &inner)),
-            reference: (is_reference && field.result.is_some()).then(|| reference(&field.code, result)).flatten(),
+            shown: field.form_value.or(drawn).unwrap_or(stored),
+            reference: follows.then(|| reference(&field.code, result)).flatten(),
             pictures: 0,
             atoms,
         });
@@ -100,7 +124,10 @@ impl Reader {
                     atom = object.atoms.end;
                 }
                 None => {
-                    shown.extend((c != '\0').then_some(c));
+                    match self.map.more.symbols.get(&atom).filter(|_| c != '\0' && self.edition == Edition::Latest) {
+                        Some(symbol) => shown.push_str(symbol),
+                        None => shown.extend((c != '\0').then_some(c)),
+                    }
                     atom += 1;
                 }
             }
@@ -135,8 +162,10 @@ fn reference(code: &str, result: Range<Atom>) -> Option<Box<Reference>> {
     let code = code.to_lowercase();
     let has = |switch: &str| code.split('\\').skip(1).any(|rest| rest.trim() == switch);
     let numbers = [("w", Shows::FullNumber), ("r", Shows::RelativeNumber), ("n", Shows::OwnNumber)];
-    let is_plain_count =
-        || code.split_whitespace().skip(2).all(|word| matches!(word, "\\*" | "arabic" | "mergeformat"));
+    let is_format = |word: &str| {
+        matches!(word, "" | "mergeformat" | "caps" | "firstcap" | "upper" | "lower") || of_switch(word).is_some()
+    };
+    let is_plain_count = || code.split_whitespace().skip(2).all(|word| is_format(word.trim_start_matches("\\*")));
     let plain = match code.split_whitespace().next()? {
         "noteref" => Shows::NoteNumber,
         "seq" => is_plain_count().then_some(Shows::Count)?,

@@ -3,7 +3,7 @@
 use roxmltree::Node;
 
 use super::blocks::{Context, Reader, is_props, wrapper};
-use super::{cuts, objects, symbols};
+use super::{Edition, cuts, objects, symbols};
 use crate::map::{Embedded, Leaf, ObjectKind, Site, Span};
 use crate::xml::{self, Bytes, R, child};
 use crate::{LINE_BREAK, OBJECT};
@@ -68,7 +68,7 @@ impl Reader {
                 "fldSimple" => {
                     let props = child(node, "r").and_then(|run| child(run, "rPr"));
                     let own = self.with_props(node, props, context);
-                    self.begin_field(Leaf::Begin, None, own);
+                    self.begin_field(Leaf::Begin, node, own);
                     self.field_code(node.attribute("instr").unwrap_or_default(), own);
                     self.separate_field(own);
                     self.inline(node, context);
@@ -89,8 +89,7 @@ impl Reader {
             "t" | "delText" => {
                 let start = self.next_atom();
                 self.text(&objects::text_of(node), context);
-                let font = node.parent().and_then(|run| child(child(run, "rPr")?, "rFonts")?.attribute("ascii"));
-                if let Some(font) = font.filter(|font| symbols::is_symbol_font(font)) {
+                if let Some(font) = node.parent().and_then(|run| self.properties.symbol_font(run)) {
                     let shown = (start..self.next_atom())
                         .take(MOST_SYMBOLS - self.map.more.symbols.len())
                         .map(|atom| (atom, self.chars[atom as usize]));
@@ -111,7 +110,7 @@ impl Reader {
             "br" | "cr" => self.push(LINE_BREAK, whole, context),
             "instrText" | "delInstrText" => self.field_code(node.text().unwrap_or_default(), context),
             "fldChar" => match node.attribute("fldCharType") {
-                Some("begin") => self.begin_field(whole, child(node, "ffData").and_then(objects::form_value), context),
+                Some("begin") => self.begin_field(whole, node, context),
                 Some("separate") => self.separate_field(context),
                 _ => self.end_field(context),
             },
@@ -161,13 +160,15 @@ impl Reader {
 
     fn embedded(&mut self, node: Node, leaf: Leaf, context: Context) {
         self.accepted += cuts::accept_inside(node, self.story_mut());
-        let mut pictures = Vec::new();
+        let (mut pictures, mut diagram) = (Vec::new(), None);
         for inner in node.descendants() {
             self.note_comment(inner, self.next_atom() + u32::from(xml::name(inner) != "commentRangeStart"));
             let links = inner.attributes().filter(|link| link.namespace() == Some(R));
+            diagram = diagram.or_else(|| links.clone().find_map(|link| self.diagrams.get(link.value()).cloned()));
             pictures.extend(links.filter_map(|link| self.pictures.get(link.value()).copied()));
         }
-        let (kind, shown) = objects::describe(node, self.edition);
+        let (kind, shown) = self.describe(node);
+        let shown = diagram.filter(|_| shown.is_empty() && self.edition == Edition::Latest).unwrap_or(shown);
         self.note_inside(node);
         self.object(kind, shown, leaf, context);
         self.map.objects.last_mut().expect("it was just added").pictures = pictures.first().copied().unwrap_or(0);

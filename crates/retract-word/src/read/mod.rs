@@ -6,8 +6,11 @@ mod comments;
 mod cuts;
 mod fields;
 mod inline;
+mod math;
 mod objects;
 mod properties;
+mod resultless;
+mod showing;
 mod styles;
 mod symbols;
 mod tracking;
@@ -38,7 +41,7 @@ use crate::{Error, Map, OBJECT, Source, State, Warning, WarningKind, layout, xml
 pub(crate) const STAMP: &str = "RetractExport";
 
 /// How much of a file is understood.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Edition {
     #[default]
     Latest,
@@ -92,6 +95,7 @@ struct Parts<'a> {
     package: Package<'a>,
     parsed: FxHashSet<usize>,
     digests: FxHashMap<usize, u64>,
+    diagrams: FxHashMap<usize, String>,
     /// The checksums of pictures without their metadata. `None` for those that cannot lose that.
     pictures: FxHashMap<usize, Option<u32>>,
     has_even_pages: bool,
@@ -152,9 +156,14 @@ impl Parts<'_> {
             return Ok(Some(known));
         }
         let own = match &link.kind[..] {
-            "chart" | "chartEx" | "diagramData" => self.with(&link.target, |_, root| {
+            "chart" | "chartEx" | "diagramData" => self.with(&link.target, |parts, root| {
                 let values = root.into_iter().flat_map(|root| root.descendants());
                 let values = values.filter(|it| matches!(it.tag_name().name(), "v" | "t" | "pt"));
+                if let Some(root) = root.filter(|_| link.kind == "diagramData") {
+                    let words = showing::Showing { properties: &Properties::default() }.of(root);
+                    let words = Vec::from_iter(words.lines().filter(|it| !it.is_empty())).join("\n");
+                    parts.diagrams.insert(index, format!("{words:.LONGEST_DIAGRAM$}"));
+                }
                 Ok(digest(Vec::from_iter(values.filter_map(|it| it.text()))))
             })?,
             _ => self.checksum(index).unwrap_or(0).into(),
@@ -177,8 +186,11 @@ impl Parts<'_> {
         let links = self.package.relationships(name)?;
         reader.pictures = links.iter().filter_map(checksum).collect();
         reader.linked.clear();
+        reader.diagrams.clear();
         for link in &links {
             reader.linked.extend(self.digest(link)?.map(|digest| (link.id.clone(), digest)));
+            let words = self.package.find(&link.target).and_then(|index| self.diagrams.get(&index));
+            reader.diagrams.extend(words.map(|words| (link.id.clone(), words.clone())));
         }
         let (targets, root) =
             (links.iter().map(|it| (&it.id[..], &it.target[..])).collect(), content.document().root_element());
@@ -236,6 +248,9 @@ impl Parts<'_> {
     }
 }
 
+/// The characters of a diagram that are read. Many objects can share one.
+const LONGEST_DIAGRAM: usize = 2_000;
+
 /// As many as a document may have characters.
 const MOST_ATOMS: usize = 10_000_000;
 
@@ -245,8 +260,29 @@ fn target<'a>(links: &'a [Relationship], kind: &str) -> &'a str {
 
 fn numbering_of_notes(body: Node, which: usize) -> Option<(String, u32)> {
     let props = body.descendants().find(|&node| xml::name(node) == ["footnotePr", "endnotePr"][which])?;
-    let own = (xml::value(props, "numFmt").unwrap_or(NOTE_FORMATS[which]), xml::number(props, "numStart").unwrap_or(1));
+    let format = styles::number_format(props, Edition::Latest);
+    let own = (format.unwrap_or(NOTE_FORMATS[which]), xml::number(props, "numStart").unwrap_or(1));
     (own != (NOTE_FORMATS[which], 1)).then(|| (format!("{:.40}", own.0), own.1))
+}
+
+/// A level that counts in words does so in its own language, or else in that of its first paragraph's mark.
+fn note_languages(map: &mut Map, mut languages: FxHashMap<u32, String>) {
+    let details = &map.details;
+    for mark in &map.paragraphs {
+        let Some(level) = mark.look.list.and_then(|(list, it)| map.lists[list as usize].levels[usize::from(it)]) else {
+            continue;
+        };
+        languages.entry(level).or_insert_with(|| {
+            let own = details.of_props(map.frame(mark.frame).story, map.span(mark.atoms.end - 1).props);
+            let styles = [mark.look.style.and_then(|it| details.styles.get(it as usize)), details.styles.last()];
+            let all = details.resolved(own.into_iter().chain(styles.into_iter().flatten().map(|[_, runs]| *runs)));
+            all.get("lang.val").copied().unwrap_or_default().to_owned()
+        });
+    }
+    for (level, language) in languages {
+        let format = &mut map.levels[level as usize].format;
+        crate::numerals::in_language(format, &language).into_iter().for_each(|own| *format = own);
+    }
 }
 
 /// The relationships of the headers and footers that some page has.
@@ -276,6 +312,7 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
         package: Package::open(file)?,
         parsed: FxHashSet::default(),
         digests: FxHashMap::default(),
+        diagrams: FxHashMap::default(),
         pictures: FxHashMap::default(),
         has_even_pages: false,
     };
@@ -297,7 +334,7 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     reader.edition = edition;
     reader.styles = parts.with(target(&links, "styles"), |parts, styles| {
         reader.properties = Properties::of_styles(styles);
-        parts.with(target(&links, "numbering"), |_, numbering| Ok(Styles::read(styles, numbering)))
+        parts.with(target(&links, "numbering"), |_, numbering| Ok(Styles::read(styles, numbering, edition)))
     })?;
     parts.with(target(&links, "theme"), |_, root| Ok(root.map(|root| reader.properties.theme(root))))?;
     parts.stories(&mut reader, &main, &links)?;
@@ -313,14 +350,17 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
             Some(accepted.words_at(start.or(end).or(reference)?..end.or(reference).or(start)?))
         };
         parts.with(target(&links, "commentsExtended"), |_, extended| {
-            Ok(all.map(|all| comments::threads(all, extended, edition, range_of)).unwrap_or_default())
+            Ok(all.map(|all| comments::threads(all, extended, |it| reader.words(it), range_of)).unwrap_or_default())
         })
     })?;
     parts.check_the_rest()?;
 
     let Reader { mut map, styles, properties, revisions, accepted: changes, .. } = reader;
     (map.styles, map.levels, map.lists) = (styles.names, styles.levels, styles.lists);
-    map.details = properties.details;
+    (map.details, map.edition) = (properties.details, edition);
+    if edition == Edition::Latest {
+        note_languages(&mut map, styles.languages);
+    }
     map.details.namer = crate::codes::Namer::of(file, &map.styles);
     map.more.shifts = map.details.shifts().collect();
     let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };

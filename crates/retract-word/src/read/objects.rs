@@ -4,9 +4,11 @@ use std::borrow::Cow;
 
 use roxmltree::Node;
 
+use super::blocks::Reader;
 use super::cuts::is_deleted;
+use super::showing::Showing;
 use super::{Edition, symbols};
-use crate::map::ObjectKind;
+use crate::map::{Atom, ObjectKind};
 use crate::xml::{self, child};
 
 /// The characters of a `w:t`. Word drops the spaces at its ends unless it is told to keep them.
@@ -20,54 +22,62 @@ pub fn text_of<'a>(node: Node<'a, '_>) -> Cow<'a, str> {
     if trimmed.len() == text.len() || keeps() { text } else { trimmed.to_owned().into() }
 }
 
-/// The words inside an element with its changes accepted, one paragraph a line.
-pub fn words(node: Node, edition: Edition) -> String {
-    fn gather(node: Node, edition: Edition, out: &mut String) {
+/// The words inside an element as [stored maps](Edition::Stored) have them.
+fn stored_words(node: Node) -> String {
+    fn gather(node: Node, out: &mut String) {
         match node.tag_name().name() {
             "t" => out.push_str(&text_of(node)),
             "tab" if !node.has_attribute("pos") => out.push('\t'),
             "br" | "cr" => out.push('\n'),
             "noBreakHyphen" => out.push('\u{2011}'),
-            "sym" if edition == Edition::Latest => out.push_str(&symbol(node)),
-            // Without these signs, a half and one squared would both read 12.
-            name @ ("num" | "den" | "sup" | "sub" | "rad" | "d") if edition == Edition::Latest => {
-                let mut inner = String::new();
-                xml::elements(node).for_each(|it| gather(it, edition, &mut inner));
-                let signs = [("den", "/"), ("sup", "^"), ("sub", "_"), ("rad", "√")];
-                out.extend(signs.iter().filter(|it| it.0 == name && !inner.is_empty()).map(|it| it.1));
-                let is_simple = name != "d" && inner.chars().all(char::is_alphanumeric);
-                out.push_str(&if is_simple { inner } else { format!("({inner})") });
-            }
             "textpath" => out.push_str(node.attribute("string").unwrap_or_default()),
-            // Each branch holds the same, for another reader.
-            "AlternateContent" => {
-                node.first_element_child().into_iter().for_each(|branch| gather(branch, edition, out))
-            }
+            "AlternateContent" => node.first_element_child().into_iter().for_each(|branch| gather(branch, out)),
             _ if is_deleted(node) => {}
             name => {
-                xml::elements(node).for_each(|inner| gather(inner, edition, out));
+                xml::elements(node).for_each(|inner| gather(inner, out));
                 out.extend((name == "p").then_some('\n'));
             }
         }
     }
     let mut out = String::new();
-    gather(node, edition, &mut out);
+    gather(node, &mut out);
     out.truncate(out.trim_end_matches('\n').len());
     out
 }
 
-pub fn describe(node: Node, edition: Edition) -> (ObjectKind, String) {
-    let has = |names: &[&str]| node.descendants().any(|inner| names.contains(&inner.tag_name().name()));
-    match node.tag_name().name() {
-        "footnoteRef" | "endnoteRef" => (ObjectKind::NoteNumber, String::new()),
-        "sym" if edition == Edition::Stored => {
-            (ObjectKind::Symbol, code_of(node).and_then(char::from_u32).map(symbols::bullet).into_iter().collect())
+impl Reader {
+    /// The words inside an element with its changes accepted, one paragraph a line.
+    pub fn words(&self, node: Node) -> String {
+        match self.edition {
+            Edition::Latest => Showing { properties: &self.properties }.of(node),
+            Edition::Stored => stored_words(node),
         }
-        "sym" => (ObjectKind::Symbol, symbol(node)),
-        _ if has(&["txbxContent", "textpath"]) => (ObjectKind::TextBox, words(node, edition)),
-        _ if has(&["oMath"]) => (ObjectKind::Equation, words(node, edition)),
-        _ if has(&["drawing", "pict", "object"]) => (ObjectKind::Image, words(node, edition)),
-        _ => (ObjectKind::Other, words(node, edition)),
+    }
+
+    pub fn describe(&self, node: Node) -> (ObjectKind, String) {
+        let has = |names: &[&str]| node.descendants().any(|inner| names.contains(&inner.tag_name().name()));
+        let kind = match node.tag_name().name() {
+            "footnoteRef" | "endnoteRef" => ObjectKind::NoteNumber,
+            "sym" if self.edition == Edition::Stored => {
+                let shown = code_of(node).and_then(char::from_u32).map(symbols::bullet);
+                return (ObjectKind::Symbol, shown.into_iter().collect());
+            }
+            "sym" => ObjectKind::Symbol,
+            _ if has(&["txbxContent", "textpath"]) => ObjectKind::TextBox,
+            _ if has(&["oMath"]) => ObjectKind::Equation,
+            _ if has(&["drawing", "pict", "object"]) => ObjectKind::Image,
+            _ if self.edition == Edition::Latest && has(&["symEx"]) => ObjectKind::Symbol,
+            _ => ObjectKind::Other,
+        };
+        let shown = self.words(node);
+        (kind, if kind == ObjectKind::Equation { self.apart(shown, self.next_atom()) } else { shown })
+    }
+
+    /// The 2 before a built half must not read 21/2.
+    pub fn apart(&self, shown: String, at: Atom) -> String {
+        let joins =
+            shown.starts_with(char::is_numeric) && self.chars[..at as usize].last().is_some_and(|c| c.is_numeric());
+        if joins && self.edition == Edition::Latest { format!(" {shown}") } else { shown }
     }
 }
 
@@ -75,19 +85,24 @@ fn code_of(symbol: Node) -> Option<u32> {
     u32::from_str_radix(symbol.attribute("char")?, 16).ok()
 }
 
-fn symbol(node: Node) -> String {
+pub fn symbol(node: Node) -> String {
     code_of(node).map(|code| symbols::shown(node.attribute("font").unwrap_or_default(), code)).unwrap_or_default()
 }
 
 /// What a form's check box or list shows. Such a field has no stored result.
-pub fn form_value(data: Node) -> Option<String> {
+pub fn form_value(data: Node, edition: Edition) -> Option<String> {
     if let Some(check) = child(data, "checkBox") {
         let is_checked = child(check, "checked").or(child(check, "default")).is_some_and(xml::is_on);
         return Some(if is_checked { "☒" } else { "☐" }.to_owned());
     }
-    chosen_entry(child(data, "ddList")?)?.attribute("val").map(str::to_owned)
+    chosen_entry(child(data, "ddList")?, edition)?.attribute("val").map(str::to_owned)
 }
 
-pub fn chosen_entry<'a, 'x>(list: Node<'a, 'x>) -> Option<Node<'a, 'x>> {
-    xml::children(list, "listEntry").nth(xml::number(list, "result").unwrap_or(0))
+pub fn chosen_entry<'a, 'x>(list: Node<'a, 'x>, edition: Edition) -> Option<Node<'a, 'x>> {
+    let entry = |name| xml::children(list, "listEntry").nth(xml::number(list, name)?);
+    match edition {
+        Edition::Latest => entry("result").or(entry("default")).or(child(list, "listEntry")),
+        Edition::Stored if xml::number::<usize>(list, "result").is_some() => entry("result"),
+        Edition::Stored => child(list, "listEntry"),
+    }
 }

@@ -4,6 +4,7 @@ use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
 use super::boxes;
+use super::symbols::is_symbol_font;
 use crate::details::{Details, Layer, LayerIx, Section};
 use crate::xml::{self, Bytes, R, child, children};
 
@@ -32,6 +33,8 @@ pub struct Properties {
     /// The layer for runs of each style, by its ID.
     run_styles: FxHashMap<String, LayerIx>,
     table_styles: FxHashMap<String, boxes::Lines>,
+    /// By the IDs of the styles that have such a font.
+    symbol_fonts: FxHashMap<String, String>,
 }
 
 fn is_ignored(path: &str) -> bool {
@@ -122,8 +125,26 @@ impl Properties {
         let default = |outer, inner| child(child(child(root?, "docDefaults")?, outer)?, inner);
         details.layers.extend([default("pPrDefault", "pPr"), default("rPrDefault", "rPr")].map(|it| layer(it, None)));
         details.styles = (0..=defaults).step_by(2).map(|first| [first, first + 1]).collect();
-        let run_styles = ids.into_iter().filter_map(|(id, first)| Some((id?.to_owned(), first + 1))).collect();
-        Self { details, known: FxHashMap::default(), run_styles, table_styles: boxes::of_styles(&styles) }
+        let run_styles = FxHashMap::from_iter(ids.into_iter().filter_map(|(id, it)| Some((id?.to_owned(), it + 1))));
+        let font = |layer| Some(details.resolved([layer]).get("rFonts.ascii")?.to_string());
+        let fonts = run_styles.iter().filter_map(|(id, &layer)| Some((id.clone(), font(layer)?)));
+        let symbol_fonts = fonts.filter(|(_, font)| is_symbol_font(font)).collect();
+        Self { details, known: FxHashMap::default(), run_styles, table_styles: boxes::of_styles(&styles), symbol_fonts }
+    }
+
+    /// That of a run, if its letters show as symbols.
+    pub fn symbol_font<'a>(&'a self, run: Node<'a, '_>) -> Option<&'a str> {
+        let props = child(run, "rPr");
+        if let Some(own) =
+            props.and_then(|it| child(it, "rFonts")).and_then(|it| it.attribute("ascii").or(it.attribute("hAnsi")))
+        {
+            return is_symbol_font(own).then_some(own);
+        } else if self.symbol_fonts.is_empty() {
+            return None;
+        }
+        let of_paragraph = || xml::value(child(run.ancestors().find(|&it| xml::name(it) == "p")?, "pPr")?, "pStyle");
+        let style = props.and_then(|it| xml::value(it, "rStyle")).or_else(of_paragraph)?;
+        self.symbol_fonts.get(style).map(String::as_str)
     }
 
     fn add(&mut self, layer: Layer) -> LayerIx {
@@ -174,6 +195,10 @@ impl Properties {
                     let section =
                         Section { layer: self.add(layer(Some(node), None)), margins: std::array::from_fn(part), pages };
                     self.details.sections.insert(Bytes::of(node).start, section);
+                }
+                "bdo" if node.attribute("val") == Some("rtl") => {
+                    let words = String::from_iter(node.descendants().filter(Node::is_text).filter_map(|it| it.text()));
+                    self.details.settings.insert(format!("Letters that show in reverse order: {words:.500}"));
                 }
                 "background" => {
                     let colour = Some(spelt("shd.fill", node.attribute("color").unwrap_or_default()));

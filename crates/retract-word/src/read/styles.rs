@@ -5,9 +5,13 @@ use std::ops::RangeInclusive;
 use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
+use super::Edition;
+use crate::codes::Code;
 use crate::map::{
-    Align, BLACKED, BOLD, HIDDEN, ILLEGIBLE, ITALIC, Level, List, Look, STRUCK, Switches, TINY, UNDERLINE, WHITE,
+    Align, BLACKED, BOLD, HIDDEN, ILLEGIBLE, ITALIC, Level, List, ListField, Look, STRUCK, Switches, TINY, UNDERLINE,
+    WHITE,
 };
+use crate::numerals;
 use crate::xml::{self, child, children, number, value};
 
 /// A longer chain of styles, or of lists that name each other, is a cycle.
@@ -81,6 +85,11 @@ pub struct Styles {
     list_ids: FxHashMap<i64, u32>,
     /// For each of `levels`, its indent and the style that it is tied to.
     level_props: Vec<(Props, Option<u32>)>,
+    /// The lists that a field can name, in lower case.
+    list_names: FxHashMap<String, u32>,
+    /// The levels that name a language.
+    pub languages: FxHashMap<u32, String>,
+    edition: Edition,
 }
 
 pub fn switches(run_props: Option<Node>) -> Switches {
@@ -110,6 +119,14 @@ pub fn switches(run_props: Option<Node>) -> Switches {
     switches
 }
 
+/// A `custom` one is named by its pattern. It comes with a plain one to fall back on, which is the last.
+pub fn number_format<'a>(owner: Node<'a, '_>, edition: Edition) -> Option<&'a str> {
+    let mut all = owner.descendants().filter(|&inner| xml::name(inner) == "numFmt");
+    let custom = all.clone().find(|it| it.attribute("val") == Some("custom") && edition == Edition::Latest);
+    let pattern = custom.and_then(|it| it.attribute("format")).filter(|it| numerals::is_custom(it));
+    pattern.or_else(|| all.next_back()?.attribute("val"))
+}
+
 fn level_of(node: Node) -> Option<usize> {
     node.attribute("ilvl")?.parse().ok().filter(|&level| level < 9)
 }
@@ -119,8 +136,8 @@ fn id(node: Node, name: &str) -> Option<i64> {
 }
 
 impl Styles {
-    pub fn read(styles: Option<Node>, numbering: Option<Node>) -> Self {
-        let mut read = Self::default();
+    pub fn read(styles: Option<Node>, numbering: Option<Node>, edition: Edition) -> Self {
+        let mut read = Self { edition, ..Self::default() };
         styles.inspect(|&root| read.read_styles(root));
         numbering.inspect(|&root| read.read_lists(root));
         read
@@ -162,7 +179,7 @@ impl Styles {
             }
             by_id.entry(id(node, "abstractNumId")).or_insert(abstracts.len());
             owners.extend(value(node, "styleLink").map(|style| (style, abstracts.len())));
-            abstracts.push((list, value(node, "numStyleLink")));
+            abstracts.push((list, value(node, "numStyleLink"), value(node, "name")));
         }
         let abstract_of = |num: Node| by_id.get(&number(num, "abstractNumId")).copied();
         let uses: FxHashMap<_, _> = children(root, "num").map(|num| (id(num, "numId"), abstract_of(num))).collect();
@@ -180,23 +197,78 @@ impl Styles {
                 list.restarts[level] = number(node, "startOverride");
                 list.levels[level] = child(node, "lvl").map(|own| self.read_level(own, level)).or(list.levels[level]);
             }
+            if let Some(name) = abstracts[index].2 {
+                self.list_names.entry(name.to_lowercase()).or_insert(self.lists.len() as u32);
+            }
             self.list_ids.insert(id, self.lists.len() as u32);
             self.lists.push(list);
         }
     }
 
     fn read_level(&mut self, node: Node, level: usize) -> u32 {
-        // A format that only later versions know comes with a plain one to fall back on, which is the last.
-        let format = node.descendants().rfind(|&inner| xml::name(inner) == "numFmt");
+        let language = child(node, "rPr").and_then(|props| value(props, "lang"));
+        self.languages.extend(language.map(|it| (self.levels.len() as u32, it.to_lowercase())));
         self.levels.push(Level {
             start: number(node, "start").unwrap_or(0),
-            format: format.and_then(|format| format.attribute("val")).unwrap_or("decimal").to_owned(),
+            format: number_format(node, self.edition).unwrap_or("decimal").to_owned(),
             text: value(node, "lvlText").unwrap_or_default().chars().take(255).collect(),
             restart_after: number(node, "lvlRestart").unwrap_or(9).min(level as u8),
             is_legal: child(node, "isLgl").is_some_and(xml::is_on),
         });
         self.level_props.push((Props::of(node), value(node, "pStyle").and_then(|id| self.by_id.get(id).copied())));
         self.levels.len() as u32 - 1
+    }
+
+    /// `None` unless it is the code of a field that counts in a list.
+    pub fn list_field(&mut self, code: &str) -> Option<ListField> {
+        let code = Code::of(code);
+        let name = match &code.kind()[..] {
+            "LISTNUM" => code.word(1).to_lowercase(),
+            kind @ ("AUTONUM" | "AUTONUMLGL" | "AUTONUMOUT") => kind.to_owned(),
+            _ => return None,
+        };
+        let named = self.named_list(&name);
+        Some(ListField {
+            list: named.or_else(|| self.named_list("numberdefault"))?,
+            is_named: named.is_some(),
+            level: code.switch("\\l").and_then(|it| it.parse::<u8>().ok()?.checked_sub(1)).filter(|&it| it < 9),
+            start: code.switch("\\s").and_then(|it| it.parse().ok()),
+            is_by_heading: name.starts_with("AUTONUM"),
+        })
+    }
+
+    /// Word's own lists are added as they are needed.
+    fn named_list(&mut self, name: &str) -> Option<u32> {
+        if let Some(&known) = self.list_names.get(name) {
+            return Some(known);
+        }
+        let firsts = match name {
+            "numberdefault" => "1) a) i) (1) (a) (i) 1. a. i.",
+            "outlinedefault" | "AUTONUMOUT" => "I. A. 1. a) (1) (a) (i) (a) (i)",
+            "legaldefault" | "AUTONUMLGL" | "AUTONUM" => "1. 1. 1. 1. 1. 1. 1. 1. 1.",
+            _ => return None,
+        };
+        let formats =
+            [('1', "decimal"), ('a', "lowerLetter"), ('A', "upperLetter"), ('i', "lowerRoman"), ('I', "upperRoman")];
+        let index = self.lists.len() as u32;
+        let mut list = List { counter: u32::MAX - index, ..List::default() };
+        for (first, level) in firsts.split(' ').zip(0..) {
+            let (sign, format) = formats.into_iter().find(|it| first.contains(it.0))?;
+            let above =
+                (1..=level).filter(|_| matches!(name, "legaldefault" | "AUTONUMLGL")).map(|it| format!("%{it}."));
+            let text = String::from_iter(above) + &first.replace(sign, &format!("%{}", level + 1));
+            list.levels[usize::from(level)] = Some(self.levels.len() as u32);
+            self.levels.push(Level {
+                start: 1,
+                format: format.to_owned(),
+                text,
+                restart_after: level,
+                is_legal: false,
+            });
+        }
+        self.lists.push(list);
+        self.list_names.insert(name.to_owned(), index);
+        Some(index)
     }
 
     pub fn paragraph(&self, node: Node) -> Look {

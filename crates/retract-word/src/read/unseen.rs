@@ -111,7 +111,9 @@ impl Reader {
                     unseen.extend(words().filter(|_| format & (HIDDEN | ILLEGIBLE | STRUCK) != 0));
                     hidden.extend(words().filter(|_| format & HIDDEN != 0));
                 }
-                "chr" => shape.extend(node.attribute("val").map(str::to_owned)),
+                "r" if self.styles.run(child(node, "rPr")).on & (HIDDEN | ILLEGIBLE | STRUCK) != 0 => {
+                    unseen += &self.words(node)
+                }
                 "srcRect" => {
                     let is_cut = |it: &roxmltree::Attribute| it.value().parse::<i32>().is_ok_and(|parts| parts > 1_000);
                     shape.extend(node.attributes().filter(is_cut).map(|side| side.name().to_owned()));

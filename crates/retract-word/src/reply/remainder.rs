@@ -53,8 +53,12 @@ fn is_worded(map: &Map, showing: &Showing) -> bool {
         && !is_computed(&code(map, showing, &map.details.namer))
 }
 
+/// Without spaces, except between numbers.
 fn letters(words: &str) -> String {
-    words.chars().filter(|c| !c.is_whitespace()).collect()
+    words.split_whitespace().fold(String::new(), |all, word| {
+        let parts = all.ends_with(char::is_numeric) && word.starts_with(char::is_numeric);
+        all + if parts { " " } else { "" } + word
+    })
 }
 
 impl Outcome<'_> {
@@ -75,12 +79,13 @@ impl Outcome<'_> {
             let is_redirected = !namer.name(&own.target).eq_ignore_ascii_case(&namer.name(&other.target));
             return !is_explained || own_value != value && (is_redirected || own_value.is_none() && !was_broken);
         }
-        let [old_words, new_words] = [old, new].map(|object| match object.kind {
+        let [old_words, new_words] = [ours, theirs].map(|showing @ &Showing { object, .. }| match object.kind {
             ObjectKind::Contents => essence(object.shown.chars().filter(|c| !c.is_numeric())),
             _ if is_computed(&old_code) => {
                 // Such a result is a number or a date, and never a sentence.
                 String::from(if object.shown.split_whitespace().count() > 5 { &object.shown[..] } else { "" })
             }
+            _ if object.shown.is_empty() && object.kind == ObjectKind::Field => showing.shown().to_owned(),
             _ => letters(&object.shown),
         });
         let inside = layouts[0]

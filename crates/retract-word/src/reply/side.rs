@@ -169,10 +169,11 @@ impl<'a> Side<'a> {
     /// Whether a character is an object that editors put elsewhere in its paragraph, or write in another way, as they save.
     pub fn floats(&self, at: usize) -> bool {
         use ObjectKind::{Image, NoteNumber, Other, PageBreak, TextBox};
-        self.chars[at] == OBJECT
-            && self
-                .object(at)
-                .is_none_or(|it| matches!(it.object.kind, Image | TextBox | PageBreak | NoteNumber | Other))
+        let floats = |it: &Showing| match it.object.kind {
+            Other => it.object.shown.is_empty(),
+            kind => matches!(kind, Image | TextBox | PageBreak | NoteNumber),
+        };
+        self.chars[at] == OBJECT && self.object(at).is_none_or(floats)
     }
 
     /// The nearest characters that are no objects on one side of an offset, up to the edge of its line.

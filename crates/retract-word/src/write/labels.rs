@@ -10,14 +10,6 @@ use rustc_hash::FxHashSet;
 use crate::codes::{self, Namer, is_among, is_given};
 use crate::xml::{self, R, child, escaped};
 
-/// How the namespaces of Word's own markup begin.
-const OWN_NAMESPACES: [&str; 5] = [
-    "http://schemas.openxmlformats.org/",
-    "http://schemas.microsoft.com/",
-    "urn:schemas-microsoft-com:",
-    "http://www.w3.org/",
-    "http://purl.org/dc/",
-];
 const OF_CONTROLS: &str = "rPr id tag lock showingPlcHdr temporary dataBinding appearance color text richText comboBox \
     dropDownList date checkbox picture equation citation bibliography group docPartObj docPartList repeatingSection \
     repeatingSectionItem";
@@ -52,7 +44,7 @@ pub fn patched(text: &str, mut patches: Vec<(Range<usize>, String)>) -> Option<S
 }
 
 fn is_own(namespace: Option<&str>) -> bool {
-    namespace.is_none_or(|uri| OWN_NAMESPACES.iter().any(|start| uri.starts_with(start)))
+    namespace.is_none_or(xml::is_words_own)
 }
 
 /// Whether an element may go out within its parent.
@@ -122,7 +114,7 @@ impl Patches<'_> {
         match xml::name(node) {
             "sdt" => self.choices(node),
             "ddList" => {
-                let chosen = crate::read::chosen_entry(node);
+                let chosen = crate::read::chosen_entry(node, Default::default());
                 xml::elements(node).filter(|&it| Some(it) != chosen).for_each(|other| self.cut(other.range()));
             }
             "smartTag" | "customXml" => {

@@ -239,6 +239,9 @@ impl<'a> Writer<'a, '_> {
             }
             Leaf::Text | Leaf::Mark => self.sheet.put(if token.ch == '\t' { "<w:tab/>" } else { "<w:br/>" }),
             Leaf::InRun(xml) | Leaf::Bare(xml) => self.sheet.copy(run.0, *xml),
+            Leaf::Begin if self.job.map.details.locked_fields.contains(&token.atom) => {
+                self.sheet.put("<w:fldChar w:fldCharType=\"begin\" w:fldLock=\"true\"/>")
+            }
             Leaf::Begin => self.sheet.put("<w:fldChar w:fldCharType=\"begin\"/>"),
             Leaf::Code(code) => {
                 let renamed = field.filter(|_| open.is_deleted()).and_then(|field| self.code_in_base(field, token));

@@ -167,6 +167,20 @@ pub fn field(code: &str, result: &str) -> String {
     field_start(code) + &runs(result) + &sign("end")
 }
 
+/// One that stores no result.
+pub fn bare_field(code: &str) -> String {
+    field_start(code).replace(&sign("separate"), &sign("end"))
+}
+
+/// `chosen` is for a reader that knows the prefix `needs`. Word knows all that begin with `w`.
+pub fn alternatives(needs: &str, chosen: &str, fallback: &str) -> String {
+    let known = if needs.starts_with('w') { "http://schemas.microsoft.com/office/word" } else { "urn:other" };
+    format!(
+        r#"<mc:AlternateContent xmlns:mc="http://schemas.openxmlformats.org/markup-compatibility/2006" xmlns:{needs}="{known}">
+        <mc:Choice Requires="{needs}">{chosen}</mc:Choice><mc:Fallback>{fallback}</mc:Fallback></mc:AlternateContent>"#
+    )
+}
+
 /// The bookmark `_Ref{id}`.
 pub fn marked(id: usize, content: &str) -> String {
     format!(r#"<w:bookmarkStart w:id="{id}" w:name="_Ref{id}"/>{}<w:bookmarkEnd w:id="{id}"/>"#, runs(content))

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod build;
+mod constructs;
 mod drafting;
 mod generate;
 mod leaks;

@@ -31,23 +31,90 @@ fn a_level_can_be_legal_or_never_restart() {
     assert_eq!(items(&with(r#"<w:lvlRestart w:val="0"/>"#), &used), "Art.I I.01 Art.II II.02");
 }
 
+/// What a list of one item shows, if that starts at `count`.
+fn spelt(count: &str, numbering: &str) -> String {
+    items(&(numbering.replace(r#"start w:val="1""#, &format!(r#"start w:val="{count}""#)) + &list(1, 0, "")), &[(1, 0)])
+}
+
+/// Each format of ISO 29500-1, 17.18.59, and some counts with their spellings.
+const FORMATS: &str = "\
+    aiueo 1:ｱ 46:ﾝ 47:ｱ; aiueoFullWidth 2:イ 45:ヲ; arabicAbjad 3:ج 29:أأ; arabicAlpha 3:ت 28:ي; bahtText 7:7
+    cardinalText 342:Three_hundred_forty-two 12000:Twelve_thousand; chicago 4:§ 6:††
+    chineseCounting 10:十 21:二十一 101:一○一; chineseCountingThousand 11:十一 110:一百一十 1001:一千零一 10020:一万零二十
+    chineseLegalSimplified 3:叁 12:壹拾贰; chosung 4:ㄹ 15:ㄱ; decimal 0:0; decimalEnclosedCircle 20:⑳ 21:21
+    decimalEnclosedCircleChinese 3:③; decimalEnclosedFullstop 12:⒓ 21:21; decimalEnclosedParen 1:⑴ 20:⒇
+    decimalFullWidth 0:０ 42:４２; decimalFullWidth2 42:４２; decimalHalfWidth 42:42; decimalZero 7:07 12:12; dollarText 7:7
+    ganada 3:다 14:하; hebrew1 11:יא 15:טו 116:קטז 500:תק; hebrew2 11:כ 22:ת 24:בת; hex 10:A 255:FF
+    hindiConsonants 1:अ 18:अः; hindiCounting 3:तीन 50:पचास 99:निन्यानबे 201:दो_सौ_एक; hindiNumbers 20:२०; hindiVowels 1:क 37:ह
+    ideographDigital 10:一〇; ideographEnclosedCircle 2:㈡ 11:11; ideographLegalTraditional 23:貳拾參
+    ideographTraditional 3:丙 11:11; ideographZodiac 12:亥 13:13; ideographZodiacTraditional 2:乙丑 60:癸亥 61:甲子
+    iroha 2:ﾛ 48:ﾝ; irohaFullWidth 3:ハ 49:イ; japaneseCounting 111:百十一 1001:千一 10000:一万
+    japaneseDigitalTenThousand 102:一〇二; japaneseLegal 2:弐 15:壱拾伍; koreanCounting 11:십일 10101:만백일
+    koreanDigital 10:일영; koreanDigital2 10:一零; koreanLegal 1:하나 29:스물아홉 101:백일; lowerLetter 28:bb
+    lowerRoman 1994:mcmxciv; numberInDash 3:-_3_-; ordinal 112:112th 23:23rd; ordinalText 20:Twentieth
+    russianLower 10:к 30:аа; russianUpper 29:Я; taiwaneseCounting 20:二十; taiwaneseCountingThousand 101:一百零一
+    taiwaneseDigital 20:二○; thaiCounting 2:สอง 21:ยี่สิบเอ็ด; thaiLetters 4:ง 41:ฮ 42:กก; thaiNumbers 10:๑๐
+    upperLetter 27:AA 4294967295:4294967295; upperRoman 4001:MMMMI; vietnameseCounting 2:hai 15:mười_lăm";
+
 #[test]
 fn each_format_is_spelt() {
-    let cases = [
-        ("lowerLetter", 28, "bb"),
-        ("lowerRoman", 1994, "mcmxciv"),
-        ("ordinal", 112, "112th"),
-        ("ordinal", 23, "23rd"),
-        ("cardinalText", 342, "Three hundred forty-two"),
-        ("ordinalText", 20, "Twentieth"),
-        ("chineseCounting", 21, "二十一"),
-        ("upperLetter", u32::MAX, "4294967295"),
-    ];
-    for (format, start, spelt) in cases {
-        let numbering =
-            levels(0, &[(format, "%1")]).replace(r#"start w:val="1""#, &format!(r#"start w:val="{start}""#));
-        assert_eq!(items(&(numbering + &list(1, 0, "")), &[(1, 0)]), spelt);
+    for line in FORMATS.split([';', '\n']) {
+        let (format, cases) = line.trim().split_once(' ').unwrap();
+        for (count, wanted) in cases.split(' ').map(|it| it.split_once(':').unwrap()) {
+            assert_eq!(spelt(count, &levels(0, &[(format, "%1")])), wanted.replace('_', " "), "{format}");
+        }
     }
+}
+
+#[test]
+fn a_custom_format_is_spelt_by_its_pattern_or_else_falls_back() {
+    let cases = [("001, 002, 003, ...", "012"), ("α, β, γ, ...", "ιβ"), ("A, Ç, Ĝ, ...", "İ"), ("?, ...", "xii")];
+    for (pattern, wanted) in cases {
+        let plain = r#"<w:numFmt w:val="lowerRoman"/>"#;
+        let both = alternatives("w14", &format!(r#"<w:numFmt w:val="custom" w:format="{pattern}"/>"#), plain);
+        assert_eq!(spelt("12", &levels(0, &[("lowerRoman", "%1")]).replace(plain, &both)), wanted);
+    }
+}
+
+#[test]
+fn words_are_in_the_language_of_their_list() {
+    let numbering = levels(0, &[("ordinalText", "%1"), ("cardinalText", "%2"), ("ordinal", "%3")]) + &list(1, 0, "");
+    let body = [0, 0, 1, 2].map(|level| item(1, level, "x")).concat();
+    let said = |language: &str| format!(r#"<w:rPr><w:lang w:val="{language}"/></w:rPr>"#);
+    let numbers = |language: &str, numbering: &str| {
+        let styles = format!("<w:docDefaults><w:rPrDefault>{}</w:rPrDefault></w:docDefaults>", said(language));
+        numbers(&File::new(&body).part("numbering", numbering).part("styles", &styles))
+    };
+    assert_eq!(numbers("de-DE", &numbering), "Erste Zweite Eins 1.");
+    assert_eq!(numbers("en-GB", &numbering), "First Second One 1st");
+    let own = numbering.replace("</w:lvl>", &(said("pt-BR") + "</w:lvl>"));
+    assert_eq!(numbers("de-DE", &own), "Primeiro Segundo Um 1.º");
+}
+
+#[test]
+fn fields_count_in_their_lists() {
+    let after = |code: &str, words: &str| bare_field(code) + &run(words);
+    let body = [
+        item(1, 1, &(run("Fees. ") + &after("LISTNUM", " Rent "))),
+        item(1, 2, "Tax"),
+        p(&[r"LISTNUM NumberDefault \l 6 \s 2", "LISTNUM"].map(|it| after(it, " x ")).concat()),
+        p_with(r#"<w:outlineLvl w:val="0"/>"#, &after("AUTONUMLGL", " One")),
+        p(&after("AUTONUMLGL", " Two")),
+    ];
+    let draft = Draft::of(&File::new(&body.concat()).part("numbering", &clauses()));
+    assert_eq!(draft.numbered(), "1.1 Fees. (a) Rent \n(b) Tax\n(ii) x (iii) x \n1. One\n1.1. Two\n");
+    assert!(draft.replace("￼ Rent ", "").numbered().starts_with("1.1 Fees. \n(a) Tax\n"));
+}
+
+#[test]
+fn counts_and_references_keep_the_format_of_their_switch_unless_they_are_locked() {
+    let title = |letter: &str| run("Annex ") + &field(r"SEQ Annex \* ALPHABETIC", letter);
+    let locked = format!(r#"<w:fldSimple w:instr="REF _Ref1 \n" w:fldLock="1">{}</w:fldSimple>"#, run("2"));
+    let cited = field(r"REF _Ref1 \n \* CardText", "two") + &run(" or ") + &locked;
+    let body = [item(1, 0, &title("A")), item(1, 0, &marked(1, &title("B"))), p(&cited)];
+    let draft = Draft::of(&File::new(&body.concat()).part("numbering", &clauses())).replace("Annex ￼\n", "");
+    assert_eq!(draft.numbered(), "1. Annex A\none or 2\n");
+    assert!(File::unpack(&draft.clean()).text(MAIN).contains("fldLock"));
 }
 
 #[test]
