@@ -47,7 +47,9 @@ pub use fold::title_key;
 pub use lookup::{ClauseError, clause_at, find_clause, find_clause_to_write};
 pub use matching::has_whole_ends;
 pub use numbers::{after_doubtful_number, around_number, clause_number, same_but_for_number};
-pub use outline::{Clause, MOST_OUTLINED_LINES, can_outline, front_matter, outline};
+pub use outline::{
+    Clause, MOST_OUTLINED_LINES, can_outline, front_matter, is_division_word, outline, outline_counting_dates,
+};
 pub use page::{AddError, Format, LookError, Mark, Modelled, Note, Page, Restated, Table, can_put_back, outline_with};
 pub use quote::{QuoteError, find_quote, replace_quote};
 pub use ranks::Rank;

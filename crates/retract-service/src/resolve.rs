@@ -166,6 +166,14 @@ impl Resolver {
     /// Resolves the next edit, and more until it has searched `bytes` of text.
     pub fn go_on(mut self, edits: &[Edit], mut bytes: usize) -> Result<Self> {
         while let Some(edit) = edits.get(self.done).filter(|_| bytes > 0) {
+            // A new clause renumbers its list at once.
+            let is_read_anew = self.done == 0 || matches!(edits[self.done - 1], Edit::AddClause(_));
+            if is_read_anew
+                && edits[self.done..].iter().flat_map(named_by).any(|(clause, _)| clause.is_some())
+                && edits.len() > 1
+            {
+                self.page.keep_names();
+            }
             let (page, text, unit, index) = (&self.page, &self.page.text, self.unit, self.done);
             bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
             let mut modelled = Vec::new();

@@ -48,6 +48,14 @@ pub enum Dialect {
     Plain,
     /// As release e710879b sent it, which took sums and brackets for marks. Its files still come back.
     Former,
+    /// As release 492499d6 sent it, which counted dates as items and dropped lone tags.
+    Second,
+}
+
+impl Dialect {
+    pub(crate) fn is_outdated(self) -> bool {
+        matches!(self, Self::Former | Self::Second)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,7 +63,7 @@ pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
     pub dialect: Dialect,
-    /// For [`Dialect::Former`], in order, the bytes that were written after it was sent. They are Markdown.
+    /// For an earlier release's dialect, in order, the bytes that were written after it was sent. They are Markdown.
     pub unsent: Vec<Range<usize>>,
     /// For the base of a comparison: by author of the returned file, whether no export can have named them with that time.
     pub newcomers: Vec<bool>,

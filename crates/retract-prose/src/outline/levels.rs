@@ -51,3 +51,8 @@ pub(crate) fn names_attachment(word: &str) -> bool {
 pub(crate) fn names_division(word: &str) -> bool {
     RANKS.get(word).is_some_and(|&rank| rank < FIRST_CLAUSE_RANK)
 }
+
+/// Whether a word in any case names a part that gathers clauses, such as `Schedule`.
+pub fn is_division_word(word: &str) -> bool {
+    level(word).is_some_and(|(rank, _)| rank < FIRST_CLAUSE_RANK)
+}

@@ -4,6 +4,7 @@
 //! that are open before it ([`nesting`]) decide. The editor shows this outline too.
 
 mod asides;
+mod dates;
 mod footers;
 mod inline;
 mod levels;
@@ -16,6 +17,7 @@ mod shown;
 
 pub(crate) use asides::defined_label;
 pub(crate) use inline::with_first_items;
+pub use levels::is_division_word;
 pub(crate) use levels::{level_word, names_attachment, names_division};
 pub use line::front_matter;
 pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, is_citing, lines};
@@ -52,6 +54,8 @@ pub struct Clause {
     pub(crate) count: Option<(Kind, u32)>,
     /// It is a Word document's, so its number may not be in the text.
     pub(crate) is_word: bool,
+    /// Markdown counts its list, which has one number on every item.
+    pub(crate) is_counted: bool,
 }
 
 /// What a clause's list has of the number after its own.
@@ -83,12 +87,24 @@ pub fn can_outline(text: &str) -> bool {
 
 /// The headings and numbered clauses of a text, in document order. There are none unless it [`can_outline`].
 pub fn outline(text: &str) -> Vec<Clause> {
+    read(text, true)
+}
+
+/// As release 492499d6 read it, which took dates for items. The files that it sent have those numbers.
+pub fn outline_counting_dates(text: &str) -> Vec<Clause> {
+    read(text, false)
+}
+
+fn read(text: &str, knows_dates: bool) -> Vec<Clause> {
     let mut lines: Vec<Line> = lines(text).take(MOST_OUTLINED_LINES + 1).collect();
     if lines.len() > MOST_OUTLINED_LINES {
         return Vec::new();
     }
     lines.retain(|line| !line.aside);
-    shown::count_on(&mut lines);
+    if knows_dates {
+        dates::without_dates(&mut lines);
+    }
+    shown::count_on(&mut lines, knows_dates);
     let lines = with_first_items(text, footers::without_footers(lines));
     let readings = sequence::readings(&lines);
     let last_heading = lines.iter().rposition(|line| line.heading.is_some() && line.marker.is_none()).unwrap_or(0);
@@ -184,6 +200,7 @@ impl<'a, 'b> Builder<'a, 'b> {
             next: Next::None,
             count: reading.map(|reading| (reading.style.kind(), reading.place)),
             is_word: false,
+            is_counted: marker.is_some_and(|(marker, _)| marker.shown.is_some()),
         });
         (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);
     }

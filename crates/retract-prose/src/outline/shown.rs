@@ -1,5 +1,6 @@
 //! Markdown counts a list's items itself, so many writers put `1.` on all of them. Such items go by the numbers that show.
 
+use super::dates::names_period;
 use super::line::Line;
 
 /// A list that encloses the present line.
@@ -9,7 +10,7 @@ struct List {
     items: Vec<usize>,
 }
 
-pub(super) fn count_on(lines: &mut [Line]) {
+pub(super) fn count_on(lines: &mut [Line], knows_dates: bool) {
     let mut open: Vec<List> = Vec::new();
     for index in 0..lines.len() {
         let (line, is_item) = (&lines[index], written(&lines[index]).is_some());
@@ -21,7 +22,7 @@ pub(super) fn count_on(lines: &mut [Line]) {
         while let Some(list) =
             open.pop_if(|list| if is_item { indent + 1 < list.indent } else { indent < list.indent + 2 })
         {
-            renumber(lines, &list.items);
+            renumber(lines, &list.items, knows_dates);
         }
         match open.last_mut() {
             _ if !is_item => {}
@@ -29,7 +30,7 @@ pub(super) fn count_on(lines: &mut [Line]) {
             _ => open.push(List { indent, items: vec![index] }),
         }
     }
-    open.iter().for_each(|list| renumber(lines, &list.items));
+    open.iter().for_each(|list| renumber(lines, &list.items, knows_dates));
 }
 
 /// The number of a line that Markdown takes for an item.
@@ -40,9 +41,11 @@ fn written(line: &Line) -> Option<u32> {
 }
 
 /// Any other numbers are what a reader of plain text sees and cites, so they stay.
-fn renumber(lines: &mut [Line], items: &[usize]) {
+fn renumber(lines: &mut [Line], items: &[usize], knows_dates: bool) {
     let Some(first @ (0 | 1)) = written(&lines[items[0]]) else { return };
-    if items.len() > 1 && items.iter().all(|&index| written(&lines[index]) == Some(first)) {
+    let are_periods =
+        knows_dates && items.iter().all(|&index| lines[index].marker.as_deref().is_some_and(names_period));
+    if items.len() > 1 && !are_periods && items.iter().all(|&index| written(&lines[index]) == Some(first)) {
         for (shown, &index) in (first..).zip(items) {
             let marker = lines[index].marker.as_deref_mut().expect("an item has a number");
             (marker.shown, marker.readings[0].1) = (Some(shown), shown);

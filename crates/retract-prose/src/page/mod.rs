@@ -8,6 +8,7 @@ mod adding;
 mod cells;
 mod counting;
 mod looks;
+mod naming;
 mod objects;
 mod pairing;
 mod restating;
@@ -65,6 +66,7 @@ pub struct Page {
     signs: Vec<signs::Sign>,
     looks: looks::Looks,
     counter: Option<counting::Counter>,
+    kept: Vec<naming::Kept>,
 }
 
 impl<T: Into<String>> From<T> for Page {
@@ -107,12 +109,13 @@ impl Page {
         signs.retain_mut(|sign| follow(&mut sign.at));
         signs.sort_by_key(|it| (it.at, it.is_after));
         let (text, looks) = (crate::apply(&self.text, steps), self.looks.after(steps));
-        Self { text, notes, models, signs, looks, counter: self.counter.clone() }
+        let kept = self.kept.iter().map(|it| it.after(steps)).collect();
+        Self { text, notes, models, signs, looks, counter: self.counter.clone(), kept }
     }
 
     pub fn outline(&self) -> Vec<Clause> {
         if !self.is_word() {
-            return crate::outline(&self.text);
+            return self.with_kept_names(crate::outline(&self.text));
         }
         let (spelling, mut ruler) = (Spelling::new(self, With::HEADINGS), Ruler::new(&self.text));
         let spelt = crate::outline(spelling.body());
@@ -378,7 +381,18 @@ pub fn outline_with(present: &[Clause], full: &str, added: &[(usize, usize)]) ->
             let count = *names.entry(title.clone()).and_modify(|count| *count += 1).or_insert(1);
             let name = if count == 1 { title.clone() } else { format!("{title} #{count}") };
             let (number, count, next, depth) = (None, None, Next::None, open.len());
-            all.push(Clause { name, number, title, depth, gathers: false, span, next, count, is_word: true });
+            all.push(Clause {
+                name,
+                number,
+                title,
+                depth,
+                gathers: false,
+                span,
+                next,
+                count,
+                is_word: true,
+                is_counted: false,
+            });
         }
     }
     all.into_iter().chain(rest).collect()

@@ -128,12 +128,16 @@ impl Returned {
         let mut state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
         state.newcomers = super::parties::newcomers(copy, &self.opened.authors);
         if let Some(sending) = self.opened.stamp.as_ref().and_then(|stamp| stamp.parse().ok())
-            && copy.attribute_of(sending, DIALECT).is_none()
+            && let Some(dialect) = match copy.attribute_of(sending, DIALECT) {
+                None => Some(Dialect::Former),
+                Some("2") if state.dialect == Dialect::Markdown => Some(Dialect::Second),
+                Some(_) => None,
+            }
             && let Some(sent) = versions::named_by(copy, sending, SENT).filter(|_| copy.attachment().is_none())
         {
             let [_, now] = copy.traced_pair([&sent, &base], &[])?;
             state.unsent = now.traces.into_iter().filter_map(|it| it.by.map(|_| it.bytes)).collect();
-            state.dialect = Dialect::Former;
+            state.dialect = dialect;
         }
         reserve(match copy.attachment() {
             Some(_) => self.bulk.to_compare(&map, &state),

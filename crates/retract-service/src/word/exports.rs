@@ -25,7 +25,7 @@ use crate::views::{self, Text};
 use crate::{comments, rights};
 
 const SINCE: &str = "sent/since";
-/// Release e710879b wrote none, and read Markdown in another way.
+/// How Markdown was read for a file. Release e710879b wrote none, and 492499d6 wrote 2.
 pub(super) const DIALECT: &str = "sent/dialect";
 /// Of one kind. More would not be read.
 const MOST_WARNINGS: usize = 100;
@@ -99,7 +99,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
             ))
         };
         let write = |document: &mut Document, (named, since): (Named, String), signature: &_| {
-            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since), (DIALECT, "2")], signature, key)
+            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since), (DIALECT, "3")], signature, key)
         };
         let (change, saved) = handle.record((key, wait_ms), prepare, write).await?;
         let recorded = |document: &mut Document| {
@@ -189,17 +189,20 @@ impl Job {
         };
         reserve(match (document.attachment(), self.is_dry) {
             (Some(_), true) => Bulk::of_version(&map, &state).to_read(),
-            (None, true) => 0,
+            (None, true) => Bulk::of_lines(state.text().lines().count()).to_read(),
             (Some(_), false) => Bulk::to_export(&map, &export),
             (None, false) => Bulk::to_export_text(&export),
         })?;
         let (file, of_file) = match (document.attachment(), self.is_dry) {
             (Some(_), true) => (None, Layout::new(&map, &state).warnings()),
-            (None, true) => (None, Vec::new()),
+            (None, true) => (None, retract_word::text_warnings(&state)),
             (Some([file, _]), false) => {
                 retract_word::export(file, &map, &export).map(|it| (Some(it.file), it.warnings))?
             }
-            (None, false) => retract_word::export_text(&export).map(|it| (Some(it.file), it.warnings))?,
+            (None, false) => {
+                let retract_word::Exported { file, warnings } = retract_word::export_text(&export)?;
+                (Some(file), [warnings, retract_word::text_warnings(&state)].concat())
+            }
         };
 
         if let Some(to) = to.filter(|_| self.is_wary) {

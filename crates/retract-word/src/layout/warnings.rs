@@ -1,17 +1,34 @@
 //! What a reader of the file would not expect.
 
-use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::references::Value;
 use super::{Kind, Layout, Showing, Token};
-use crate::map::{HIDDEN, ObjectKind, Spans};
+use crate::map::{HIDDEN, Mark, ObjectKind, Spans};
 use crate::warning::quoted;
 use crate::{OBJECT, Warning, WarningKind};
 
 /// Of one kind. More would not be read.
 const MOST: usize = 100;
 
+/// In characters: enough for `2, 3 and 4 (Fees) of Schedule`.
+const CITATION_REACH: usize = 80;
+
 const CITING_WORDS: [&str; 8] = ["section", "clause", "paragraph", "article", "subsection", "subclause", "item", "§"];
+
+/// A clause that came in with some number. Help pages, recitals and schedules count from 1 too.
+struct Namesake {
+    list: Option<u32>,
+    has_changed: bool,
+    /// `None` if it is gone.
+    now: Option<String>,
+}
+
+fn list_of(paragraph: &Mark) -> Option<u32> {
+    paragraph.look.list.map(|(list, _)| list)
+}
 
 impl Layout<'_> {
     /// In the order of the text.
@@ -88,23 +105,42 @@ impl Layout<'_> {
         })
     }
 
-    /// By each number that a clause came in with and has lost: its number now, unless it is gone.
-    fn renumbered(&self) -> FxHashMap<&str, Option<String>> {
-        let mut changed = FxHashMap::default();
+    /// By each number that a clause came in with and has lost: all clauses that had it.
+    fn renumbered(&self) -> FxHashMap<&str, Vec<Namesake>> {
+        let mut all = FxHashMap::<_, Vec<_>>::default();
         for paragraph in self.map.paragraphs.iter().filter(|it| !it.cited_as.is_empty()) {
             let now = self.start_of(paragraph.atoms.clone()).and_then(|token| self.line_of(token).number);
             let now = now.map(|number| number.cited(self.map, 0));
-            if now.as_ref() != Some(&paragraph.cited_as) {
-                changed.entry(paragraph.cited_as.rsplit(char::is_whitespace).next().unwrap_or_default()).or_insert(now);
-            }
+            let (list, has_changed) = (list_of(paragraph), now.as_ref() != Some(&paragraph.cited_as));
+            let number = paragraph.cited_as.rsplit(char::is_whitespace).next().unwrap_or_default();
+            all.entry(number).or_default().push(Namesake { list, has_changed, now });
         }
-        changed
+        all.retain(|_, namesakes| namesakes.iter().any(|it| it.has_changed));
+        for namesakes in all.values_mut() {
+            let mut seen = FxHashSet::default();
+            namesakes.retain(|it| seen.insert((it.list, it.has_changed)));
+        }
+        all
+    }
+
+    /// The list that has the most text, and for each paragraph the last list that has come by then.
+    fn lists(&self) -> (Option<u32>, Vec<Option<u32>>) {
+        let (mut sizes, mut last) = (BTreeMap::<_, usize>::new(), None);
+        let own = Vec::from_iter(self.map.paragraphs.iter().map(|paragraph| {
+            if !paragraph.cited_as.is_empty() {
+                last = list_of(paragraph);
+                *sizes.entry(last).or_default() += paragraph.atoms.len();
+            }
+            last
+        }));
+        (sizes.into_iter().max_by_key(|(_, size)| *size).and_then(|(list, _)| list), own)
     }
 
     /// Typed references that came with the file. Those written since may well mean the new numbers.
     fn of_citations(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
         let (renumbered, mut citing) = (self.renumbered(), None::<String>);
         let tokens = if renumbered.is_empty() { &[] } else { &self.tokens[..] };
+        let (main, lists) = if tokens.is_empty() { Default::default() } else { self.lists() };
         let (words, mut spelt) = (tokens.split(|token| token.ch.is_whitespace()), String::new());
         words.filter(|word| !word.is_empty()).filter_map(move |word| {
             spelt.clear();
@@ -121,12 +157,24 @@ impl Layout<'_> {
             }
             let goes_on = matches!(&*spelt, "and" | "or" | "to" | "through") || number.starts_with(char::is_numeric);
             citing = Some(name.clone()).filter(|_| goes_on && !spelt.ends_with('.'));
-            let now = renumbered.get(number).or_else(|| renumbered.get(number.split('(').next()?))?;
+            let namesakes = renumbered.get(number).or_else(|| renumbered.get(number.split('(').next()?))?;
+            // It means the main list or its own, unless it says otherwise or neither has the number.
+            let own = lists[self.map.paragraph_index(word[0].atom)];
+            let is_near = |it: &Namesake| it.list == main || it.list == own;
+            let rest = tokens[self.token_at(word[0].at)..].iter().take(CITATION_REACH).map(|token| token.ch);
+            let is_open = names_another_part(&String::from_iter(rest)) || !namesakes.iter().any(is_near);
+            let now = &namesakes.iter().find(|it| it.has_changed && (is_open || is_near(it)))?.now;
             let fate = now.as_ref().map_or("is gone".to_owned(), |now| format!("is now {now}"));
             let message = format!("“{name} {number}” is typed, and the clause that had this number {fate}.");
             (word[0].kind == Kind::Own).then_some((WarningKind::TypedReference, word[0].at, message))
         })
     }
+}
+
+/// Whether the sentence that some words go on with names a schedule, a part or the like.
+fn names_another_part(words: &str) -> bool {
+    let sentence = words.split('\n').next().unwrap_or_default().split(". ").next().unwrap_or_default();
+    sentence.split(|c: char| !c.is_alphabetic()).any(retract_prose::is_division_word)
 }
 
 fn bare(words: &str) -> String {

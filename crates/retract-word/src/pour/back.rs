@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::blocks::{Block, Marks, Poured, Shape};
-use crate::{Change, Dialect, LINE_BREAK, Source, State};
+use crate::{Change, LINE_BREAK, Source, State};
 
 /// A text with some changes, and the characters that each has inserted there.
 pub fn applied(mut text: impl Iterator<Item = char>, changes: &[Change]) -> (String, Vec<Range<usize>>) {
@@ -26,7 +26,7 @@ pub fn changed(base: &State, changes: &[Change]) -> State {
     let mut result = State::default();
     result.dialect = base.dialect;
     result.push(&applied(base.text().chars(), changes).0, None, Source::Like(0), None);
-    if base.dialect == Dialect::Former {
+    if base.dialect.is_outdated() {
         // No file holds a NUL, so here it stands for a character that was sent.
         let next_unsent = |at| base.unsent.get(base.unsent.partition_point(|it| it.end <= at));
         let sent = |(at, _)| if next_unsent(at).is_some_and(|it| it.start <= at) { ' ' } else { '\0' };

@@ -3,13 +3,15 @@
 use std::mem::take;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inline::CODE;
-use super::literal;
+use super::{literal, tags};
 use crate::layout::MOST_COLUMNS;
 use crate::map::BOLD;
 use crate::{Dialect, OBJECT, xml};
+
+const FENCES: [&str; 2] = ["```", "~~~"];
 
 /// A character that goes out. A `\n` is a paragraph's mark, and has all the bytes up to the next paragraph's line.
 #[derive(Clone, Debug)]
@@ -70,6 +72,7 @@ pub struct Poured<'a> {
     notes: Vec<Range<usize>>,
     /// By the first byte of an item's typed number, its end and the number that Markdown shows in its place.
     pub numbers: FxHashMap<usize, (usize, u32)>,
+    pub lone_tags: FxHashSet<usize>,
 }
 
 fn is_made_of(line: &str, sign: char) -> bool {
@@ -82,7 +85,12 @@ fn is_amount(words: &str) -> bool {
 }
 
 /// Those of a list that has one number on all its items.
-fn shown_numbers(text: &str) -> FxHashMap<usize, (usize, u32)> {
+pub fn shown_numbers(text: &str, dialect: Dialect) -> FxHashMap<usize, (usize, u32)> {
+    let outline = match dialect {
+        Dialect::Markdown => retract_prose::outline(text),
+        Dialect::Second => retract_prose::outline_counting_dates(text),
+        Dialect::Plain | Dialect::Former => Vec::new(),
+    };
     let shown = |clause: retract_prose::Clause| {
         let is_digit = |c: char| c.is_ascii_digit();
         let own = text[clause.span.bytes.start..].trim_start_matches([' ', '\t', '\u{feff}']);
@@ -92,14 +100,14 @@ fn shown_numbers(text: &str) -> FxHashMap<usize, (usize, u32)> {
         (is_item && own[..own.len() - rest.len()].parse::<u32>().ok()? != shown)
             .then_some((text.len() - own.len(), (text.len() - rest.len(), shown)))
     };
-    retract_prose::outline(text).into_iter().filter_map(shown).collect()
+    outline.into_iter().filter_map(shown).collect()
 }
 
 impl<'a> Poured<'a> {
     fn empty(text: &'a str, dialect: Dialect) -> Self {
-        let (glyphs, blocks, marks, links) = Default::default();
+        let (glyphs, blocks, marks, links, numbers, lone_tags) = Default::default();
         let notes = literal::notes(text, dialect);
-        Self { text, glyphs, blocks, marks, links, dialect, unsent: &[], notes, numbers: FxHashMap::default() }
+        Self { text, glyphs, blocks, marks, links, dialect, unsent: &[], notes, numbers, lone_tags }
     }
 
     pub fn is_plain(&self) -> bool {
@@ -130,9 +138,8 @@ impl<'a> Poured<'a> {
     pub fn new(text: &'a str, dialect: Dialect, unsent: &'a [Range<usize>]) -> Self {
         let (mut poured, mut fence) = (Self { unsent, ..Self::empty(text, dialect) }, None);
         let mut at = if poured.is_plain() { 0 } else { retract_prose::front_matter(text) };
-        if dialect == Dialect::Markdown {
-            poured.numbers = shown_numbers(text);
-        }
+        (poured.numbers, poured.lone_tags) = (shown_numbers(text, dialect), tags::lone(text));
+        let last_fences = FENCES.map(|signs| text.rfind(signs).unwrap_or(0));
         poured.glyphs.reserve(text.chars().count() + 1);
         while at < text.len() {
             let mut line = poured.line(at);
@@ -142,11 +149,15 @@ impl<'a> Poured<'a> {
                 .chars()
                 .all(|c| c.is_ascii_alphanumeric() || "+#-".contains(c));
             let is_fence = |signs: &&str| match poured.dialect_at(at) {
-                Dialect::Markdown => is_language,
+                // One that is never closed is an ornament, and its words are no language.
+                Dialect::Markdown => {
+                    is_language && (fence.is_some() || last_fences[usize::from(*signs == FENCES[1])] > line.end)
+                }
+                Dialect::Second => is_language,
                 Dialect::Plain => false,
                 Dialect::Former => !words[signs.len()..].contains(signs),
             };
-            let signs = ["```", "~~~"].into_iter().find(|it| words.starts_with(it)).filter(is_fence);
+            let signs = FENCES.into_iter().find(|it| words.starts_with(it)).filter(is_fence);
             if signs.is_some() && (fence.is_none() || fence == signs) {
                 fence = fence.xor(signs);
             } else if fence.is_some() {
@@ -196,7 +207,7 @@ impl<'a> Poured<'a> {
         let words = own.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let quoted = words.trim_start_matches("> ").trim_start();
         let dialect = self.dialect_at(line.start + own.len() - words.len());
-        let is_amount = |words| dialect == Dialect::Markdown && is_amount(words);
+        let is_amount = |words| dialect != Dialect::Former && is_amount(words);
         let words = match quoted {
             _ if self.is_plain() || is_amount(quoted) => words,
             ">" => "",

@@ -5,18 +5,13 @@ use std::ops::Range;
 use pulldown_cmark::{Event, LinkType, Options, Parser, Tag, TagEnd};
 
 use super::blocks::{Glyph, Marks, Poured};
-use super::literal;
-use crate::LINE_BREAK;
+use super::{literal, tags};
 use crate::map::{BOLD, ITALIC, STRUCK, UNDERLINE};
+use crate::{Dialect, LINE_BREAK};
 
 pub const RAISED: u8 = 32;
 pub const LOWERED: u8 = 64;
 pub const CODE: u8 = 128;
-
-/// Any other name in angle brackets is a blank to be filled in, such as `<Name>`.
-const TAGS: &str = "a abbr b big blockquote br center cite code dd del details div dl dt em font h1 h2 h3 h4 h5 h6 hr i \
-                    img ins kbd li mark ol p pre s small span strike strong sub summary sup table tbody td tfoot th \
-                    thead tr tt u ul";
 
 /// Put before a line, this keeps the parser from reading a typed number as a list.
 const LEAD: &str = ". ";
@@ -35,7 +30,11 @@ impl Poured<'_> {
             let own = bytes.start + range.start.saturating_sub(LEAD.len())
                 ..bytes.start + range.end.saturating_sub(LEAD.len());
             let (.., format, link) = open[open.len() - 1];
-            let first = self.glyphs.len();
+            let (first, is_latest) = (self.glyphs.len(), self.dialect_at(own.start) == Dialect::Markdown);
+            // As in `Ada <ada@example.com>` and `<date:dd.mm>`. Only around a web address are they marks.
+            let keeps_brackets = is_latest
+                && matches!(event, Event::Start(Tag::Link { .. }) | Event::End(TagEnd::Link))
+                && self.text[own.clone()].strip_prefix('<').is_some_and(|rest| !rest.starts_with("http"));
             match event {
                 Event::Start(Tag::Paragraph) | Event::End(TagEnd::Paragraph) => {}
                 // One tilde means "about".
@@ -45,7 +44,14 @@ impl Poured<'_> {
                 Event::End(TagEnd::Strikethrough) if !self.text[own.clone()].starts_with("~~") => {
                     self.verbatim(own.end - 1..own.end, format | tagged, link)
                 }
+                Event::End(_) if keeps_brackets => {
+                    open.pop();
+                    self.verbatim(own.end - 1..own.end, format | tagged, open[open.len() - 1].3)
+                }
                 Event::Start(tag) => {
+                    if keeps_brackets {
+                        self.verbatim(own.start..own.start + 1, format | tagged, link);
+                    }
                     let (more, address) = match tag {
                         Tag::Emphasis => (ITALIC, None),
                         Tag::Strong => (BOLD, None),
@@ -79,18 +85,20 @@ impl Poured<'_> {
                     let bytes = [own.start..own.start + ticks, own.end - ticks..own.end];
                     self.marks.push(Marks { glyphs: first..self.glyphs.len(), bytes });
                 }
-                Event::InlineHtml(tag) => match known_tag(&tag) {
-                    None => self.verbatim(own.clone(), format | tagged, link),
-                    Some("br") => self.glyphs.push(Glyph::new(LINE_BREAK, own.clone(), format, link)),
-                    Some("td" | "th" | "li" | "p" | "div")
-                        if self.glyphs.last().is_some_and(|it| !it.ch.is_whitespace()) =>
-                    {
-                        self.glyphs.push(Glyph::new(' ', own.clone(), format, link))
+                Event::InlineHtml(tag) => {
+                    match tags::known(&tag).filter(|_| !(is_latest && self.lone_tags.contains(&own.start))) {
+                        None => self.verbatim(own.clone(), format | tagged, link),
+                        Some("br") => self.glyphs.push(Glyph::new(LINE_BREAK, own.clone(), format, link)),
+                        Some("td" | "th" | "li" | "p" | "div")
+                            if self.glyphs.last().is_some_and(|it| !it.ch.is_whitespace()) =>
+                        {
+                            self.glyphs.push(Glyph::new(' ', own.clone(), format, link))
+                        }
+                        Some("sup" | "sub") if self.dialect_at(own.start) == Dialect::Former => {}
+                        Some(name) if tag.starts_with("</") => tagged &= !format_of(name),
+                        Some(name) => tagged |= format_of(name),
                     }
-                    Some("sup" | "sub") if self.dialect_at(own.start) == crate::Dialect::Former => {}
-                    Some(name) if tag.starts_with("</") => tagged &= !format_of(name),
-                    Some(name) => tagged |= format_of(name),
-                },
+                }
                 _ => {}
             }
             done = own.end;
@@ -121,13 +129,6 @@ fn is_safe(address: &str) -> bool {
     let rest = ["https://", "http://", "mailto:"].iter().find_map(|scheme| address.strip_prefix(scheme));
     let host = rest.and_then(|rest| rest.split(['/', '?', '#']).next()).unwrap_or_default();
     !host.is_empty() && host.chars().all(|c| c.is_alphanumeric() || "-._:@+".contains(c))
-}
-
-fn known_tag(tag: &str) -> Option<&'static str> {
-    let inside = tag.trim_matches(['<', '/', '>', ' ']);
-    let (name, attributes) = inside.split_once(' ').unwrap_or((inside, "="));
-    let is_plain = name == name.to_lowercase() || name == name.to_uppercase();
-    TAGS.split(' ').find(|known| is_plain && known.eq_ignore_ascii_case(name) && attributes.contains('='))
 }
 
 fn format_of(tag: &str) -> u8 {

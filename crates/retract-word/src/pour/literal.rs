@@ -25,7 +25,7 @@ const NOTES: [[&str; 2]; 6] = [
 pub fn notes(text: &str, dialect: Dialect) -> Vec<Range<usize>> {
     let mut all = Vec::new();
     let kinds = match dialect {
-        Dialect::Markdown => &NOTES[..],
+        Dialect::Markdown | Dialect::Second => &NOTES[..],
         Dialect::Plain => &[],
         Dialect::Former => &NOTES[..1],
     };
@@ -60,6 +60,9 @@ pub fn masked(line: &str, dialect_at: impl Fn(usize) -> Dialect) -> Vec<u8> {
             '*' | ']' if dialect == Dialect::Former => false,
             '_' => is_blank(before, at - start, after),
             '*' => at - start == 1 && is_product(before, after) || before.ends_with('[') && after.starts_with(']'),
+            ']' if dialect == Dialect::Markdown && before.ends_with('[') && !before.ends_with("![") => {
+                after.starts_with('(')
+            }
             ']' => after.strip_prefix('(').is_some_and(|rest| !begins_with_address(rest)),
             _ => {
                 at += usize::from(after.starts_with(|c: char| c.is_ascii_punctuation()));

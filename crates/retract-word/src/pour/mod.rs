@@ -6,6 +6,7 @@ mod inline;
 mod literal;
 mod mending;
 mod package;
+mod tags;
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -14,7 +15,14 @@ pub(crate) use blocks::Poured;
 use blocks::Shape;
 
 use crate::map::FrameKind;
-use crate::{Dialect, Error, Export, Exported, Map, NotApplied, Opened, Reply, Source, State, Thread, Unapplied};
+use crate::warning::quoted;
+use crate::{
+    Dialect, Error, Export, Exported, Map, NotApplied, Opened, Reply, Source, State, Thread, Unapplied, Warning,
+    WarningKind,
+};
+
+/// More would not be read.
+const MOST_WARNINGS: usize = 20;
 
 /// One version of the text, as it goes out.
 struct Version<'a> {
@@ -112,10 +120,28 @@ pub fn export_text(export: &Export) -> Result<Exported, Error> {
     })?
 }
 
+/// Where such a document's lists go out with other numbers than are typed, which only its reader can tell from ordinals.
+pub fn text_warnings(state: &State) -> Vec<Warning> {
+    let (text, mut chars, mut done) = (state.text(), 0, 0);
+    let mut firsts = Vec::from_iter(blocks::shown_numbers(text, state.dialect));
+    firsts.retain(|&(start, (end, shown))| text[start..end].parse() == Ok(shown.wrapping_sub(1)));
+    firsts.sort_unstable();
+    let warning = |(start, (end, shown))| {
+        chars += text[std::mem::replace(&mut done, start)..start].chars().count() as u32;
+        let (line, typed) = (quoted(text[start..].lines().next().unwrap_or_default()), &text[start..end]);
+        let message = format!(
+            "{line} goes out with the number {shown}, since its list has {typed} on every item. To keep that, write `{typed}\\{}`.",
+            &text[end..=end]
+        );
+        Warning { kind: WarningKind::TypedReference, message, at: Some(chars) }
+    };
+    firsts.into_iter().take(MOST_WARNINGS).map(warning).collect()
+}
+
 /// [`crate::compare`] for such a document.
 pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
     let mut reply = compare_words_and_formats(base, returned)?;
-    if base.dialect == Dialect::Former {
+    if base.dialect.is_outdated() {
         reply.not_applied.extend(missent_lines(base));
         reply.not_applied.sort_by_key(|entry| entry.at);
     }
@@ -139,7 +165,7 @@ fn missent_lines(base: &State) -> Vec<NotApplied> {
         at: version.chars_before(block.prefix.end),
     };
     let was_sent = |block: &&blocks::Block| {
-        sent.glyphs[block.glyphs.clone()].iter().all(|it| sent.dialect_at(it.bytes.start) == Dialect::Former)
+        sent.glyphs[block.glyphs.clone()].iter().all(|it| sent.dialect_at(it.bytes.start).is_outdated())
     };
     sent.blocks.iter().filter(was_sent).map(entry).filter(|entry| !right.contains(&entry.text)).collect()
 }

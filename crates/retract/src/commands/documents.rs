@@ -1,8 +1,7 @@
 //! The commands that make, find, read and rename documents.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{IsTerminal, Read, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -14,7 +13,7 @@ use retract_service::files::{names_word, other_format};
 
 use super::{Action, Context, DocName, render, word};
 use crate::connect::{all_docs, short};
-use crate::draft::write_whole;
+use crate::draft::write_file;
 use crate::terminal::{self, brief, count, line, say};
 
 /// Base64 makes a file a third larger, and the request has other fields.
@@ -236,21 +235,6 @@ impl Action for Export {
         write_file(&self.file, text.as_bytes(), self.force).with_context(|| format!("cannot write {name}"))?;
         context.print(&doc, |_| say!("Wrote {} to {}", count(text.len(), "byte"), line(&name)))
     }
-}
-
-/// A part of a contract must not pass for the whole, nor cost the file that it was to replace.
-pub fn write_file(path: &Path, bytes: &[u8], replace: bool) -> Result<()> {
-    let fill = |mut file: &File| Ok(file.write_all(bytes)?);
-    let Ok(old) = path.metadata() else { return write_whole(path, Permissions::from_mode(0o666), replace, fill) };
-    // This also refuses a file that is read-only, which a rename would not.
-    let opened = File::options().write(true).open(path)?;
-    if !old.is_file() {
-        return fill(&opened);
-    }
-    write_whole(&path.canonicalize()?, old.permissions(), replace, |file| {
-        file.set_permissions(old.permissions())?;
-        fill(file)
-    })
 }
 
 #[derive(clap::Args)]

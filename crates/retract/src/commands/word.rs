@@ -1,8 +1,7 @@
 //! What `import` and `export` do with Word files.
 
-use std::fs::File;
 use std::io::Write as _;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context as _, Result};
@@ -10,9 +9,9 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_client::{Doc, api};
 
-use super::documents::write_file;
 use super::{Context, render};
 use crate::connect::short;
+use crate::draft::{try_file, write_file};
 use crate::terminal::{NOTICE, brief, count, line, paint, say};
 
 pub fn warn(warnings: &[api::FileWarning]) {
@@ -25,17 +24,18 @@ pub fn warn(warnings: &[api::FileWarning]) {
 }
 
 /// A version must not be named `sent` for a file that has nowhere to go, so this first writes one of its size.
-async fn rehearse(doc: &Doc, request: &api::ExportRequest, path: &Path) -> Result<()> {
+async fn rehearse(doc: &Doc, request: &api::ExportRequest, path: &Path, force: bool) -> Result<()> {
     let since = doc.export(api::ExportRequest { dry_run: true, ..request.clone() }).await?.since;
     let like = doc.export(api::ExportRequest { since, to: None, ..request.clone() }).await?.docx.unwrap_or_default();
-    let write = || {
-        if path.is_file() || path.is_dir() {
-            File::options().write(true).open(path)?;
-        }
-        let mut trial = tempfile::tempfile_in(path.parent().filter(|folder| *folder != "").unwrap_or(Path::new(".")))?;
-        trial.write_all(like.as_bytes()).and_then(|()| trial.sync_all())
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    try_file(path, like.as_bytes(), force).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The version is `sent` by now, and only this file has its stamp.
+fn rescue(file: &[u8]) -> Result<PathBuf> {
+    let mut spare = tempfile::Builder::new().prefix("retract-").suffix(".docx").tempfile()?;
+    spare.write_all(file)?;
+    spare.as_file().sync_all()?;
+    Ok(spare.keep()?.1)
 }
 
 pub async fn send(
@@ -46,13 +46,17 @@ pub async fn send(
 ) -> Result<ExitCode> {
     let (name, to) = (path.display().to_string(), request.to.clone());
     if to.is_some() {
-        rehearse(doc, &request, path).await?;
+        rehearse(doc, &request, path, force).await?;
     }
     let mut exported = doc.export(request).await?;
     let file = BASE64_STANDARD.decode(exported.docx.take().unwrap_or_default())?;
-    write_file(path, &file, force).with_context(|| match to.as_ref().and(exported.since.as_ref()) {
-        Some(since) => {
-            format!("this version is now `sent`, so repeat the command with --since {since}; cannot write {name}")
+    write_file(path, &file, force).with_context(|| match to.as_ref().map(|_| rescue(&file)) {
+        Some(Ok(spare)) => {
+            format!("this version is now `sent`, and its file is {}; cannot write {name}", spare.display())
+        }
+        Some(Err(_)) => {
+            let since = exported.since.as_ref().map(|since| format!(" with --since {since}")).unwrap_or_default();
+            format!("this version is now `sent`, so repeat the command{since}; cannot write {name}")
         }
         None => format!("cannot write {name}"),
     })?;
