@@ -95,12 +95,18 @@ export async function drop({ page }: Tab, name: string, file: Buffer): Promise<v
   await page.locator("main").dispatchEvent("drop", { dataTransfer });
 }
 
+export async function nameSender({ page }: Tab, from = ""): Promise<void> {
+  await page.getByRole("textbox", { name: /^Sender of/ }).fill(from);
+  await page.getByRole("dialog").getByRole("button", { name: "Import" }).click();
+}
+
 /** Ana, on a slow line, imports a file, and Ben opens it on another peer. `network` lets the test cut her off. */
-export async function openWord(world: World, { file = HIRE, network = false } = {}) {
+export async function openWord(world: World, { file = HIRE, network = false, from = "" } = {}) {
   const ana = network ? await world.open("Ana", 0, {}, true) : (await world.openAfar("Ana", { roundTripMs: 100 }))[0];
   ana.network.delayMs = 50;
   await ana.shows("No documents yet");
   await drop(ana, "Hire.docx", file);
+  await nameSender(ana, from);
   await ana.page.locator(".word-line, .word-row").first().waitFor();
   const doc = /doc=(\w+)/.exec(ana.page.url())![1]!;
   return { doc, ana, ben: await world.open("Ben", 1, { doc }, network), text: await ana.text() };

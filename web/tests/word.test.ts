@@ -3,7 +3,7 @@
 import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
 import { type Content, type Tab, World } from "./browser";
-import { downloaded, drop, HIRE, openWord, partsOf, sentTo, withBody, zipped } from "./docx";
+import { downloaded, drop, HIRE, nameSender, openWord, partsOf, sentTo, withBody, zipped } from "./docx";
 import { inspect } from "./inspect";
 import { generator, pick, SEED } from "./seeded";
 
@@ -227,6 +227,7 @@ test.runIf(process.env.DOCX)("a file of your own is drawn", async () => {
   for (const [index, path] of process.env.DOCX!.split(",").entries()) {
     const ana = await world.open("Ana", 0);
     await ana.upload([`${index}.docx`, await readFile(path)]);
+    await nameSender(ana);
     await ana.page.locator(".word-line, .word-row").first().waitFor();
     await inspect(ana, `own-${index}`);
   }

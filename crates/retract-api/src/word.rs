@@ -138,6 +138,8 @@ pub struct Format {
     pub raised: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lowered: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub highlighted: bool,
 }
 
 /// An object: what one U+FFFC in the text stands for.
@@ -272,6 +274,9 @@ pub struct Exported {
     #[schema(required = true)]
     pub since: Option<String>,
     pub warnings: Vec<FileWarning>,
+    /// The first file did not come from `to`, so this one lacks what no view shows, such as the names of styles.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stripped: bool,
     /// If anything was written, a version that holds it, for a later call's `after`.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]

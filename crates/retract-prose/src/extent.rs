@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
+use crate::caseless_key;
 use crate::outline::{Line, Marker, Next, after_separator, defined_label, is_citing, lines};
 use crate::{Clause, Difference, Splice, apply};
 
@@ -103,13 +104,12 @@ impl<'a> Extent<'a> {
     /// comment that ends outside the clause.
     pub fn needed_asides(&self, new: &str) -> Vec<Bytes> {
         let span = &self.clause.span.bytes;
-        let defined: FxHashSet<_> =
-            lines(new).filter_map(|line| defined_label(line.text)).map(str::to_lowercase).collect();
+        let defined: FxHashSet<_> = lines(new).filter_map(|line| defined_label(line.text)).map(caseless_key).collect();
         let rest = [&self.text[..span.start], new, &self.text[span.end..]];
         let labels = || rest.iter().flat_map(|it| it.split('[').skip(1)).filter_map(|it| it.split_once(']'));
-        let used = std::cell::LazyCell::new(|| FxHashSet::from_iter(labels().map(|(label, _)| label.to_lowercase())));
+        let used = std::cell::LazyCell::new(|| FxHashSet::from_iter(labels().map(|(label, _)| caseless_key(label))));
         let is_needed = |line: &&Line| {
-            let label = defined_label(line.text).map(str::to_lowercase);
+            let label = defined_label(line.text).map(caseless_key);
             line.aside && label.is_some_and(|label| !defined.contains(&label) && used.contains(&label))
         };
         let leaves_open = |text: &str| text.rfind("<!--").filter(|&at| !text[at..].contains("-->"));

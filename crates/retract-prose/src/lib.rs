@@ -23,6 +23,7 @@ mod links;
 mod lookup;
 mod markup;
 mod matching;
+mod names;
 mod numbers;
 mod outline;
 mod page;
@@ -46,6 +47,7 @@ pub use distance::references::cited_clauses;
 pub use fold::title_key;
 pub use lookup::{ClauseError, clause_at, find_clause, find_clause_to_write};
 pub use matching::has_whole_ends;
+pub use names::{caseless_key, is_same_name, name_key};
 pub use numbers::{after_doubtful_number, around_number, clause_number, same_but_for_number};
 pub use outline::{
     Clause, MOST_OUTLINED_LINES, can_outline, front_matter, is_division_word, outline, outline_counting_dates,

@@ -5,10 +5,10 @@ use std::cmp::Reverse;
 use rustc_hash::FxHashMap;
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::Clause;
 use crate::fold::Folded;
 use crate::outline::Marker;
 use crate::search::stem;
+use crate::{Clause, is_same_name, name_key};
 
 const MOST_SUGGESTED: usize = 8;
 
@@ -33,7 +33,7 @@ pub fn find_clause_to_write<'a>(outline: &'a [Clause], name: &str) -> Result<&'a
 }
 
 fn find<'a>(outline: &'a [Clause], name: &str, guess: bool) -> Result<&'a Clause, ClauseError> {
-    if let Some(clause) = outline.iter().find(|clause| clause.name == name) {
+    if let Some(clause) = outline.iter().find(|clause| is_same_name(&clause.name, name)) {
         return Ok(clause);
     }
     let (mut scope, mut last) = (outline, name);
@@ -71,10 +71,11 @@ pub(crate) fn name_clauses(outline: &mut [Clause]) {
 
 /// For each name that stands more than once, which of them it is, from 1.
 fn repeats(names: &[String]) -> Vec<Option<usize>> {
+    let names = Vec::from_iter(names.iter().map(|name| name_key(name)));
     let mut counts: FxHashMap<&str, usize> = FxHashMap::default();
     let count = |name| *counts.entry(name).and_modify(|count| *count += 1).or_insert(1);
-    let places: Vec<usize> = names.iter().map(String::as_str).map(count).collect();
-    names.iter().zip(places).map(|(name, place)| (counts[name.as_str()] > 1).then_some(place)).collect()
+    let places: Vec<usize> = names.iter().map(|name| &**name).map(count).collect();
+    names.iter().zip(places).map(|(name, place)| (counts[&**name] > 1).then_some(place)).collect()
 }
 
 /// The innermost clause that holds the scalar offset `at`.

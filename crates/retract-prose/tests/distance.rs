@@ -213,3 +213,16 @@ fn any_scene_gives_marks_within_the_text_and_none_without_others() {
         assert_eq!(breaks(&revert, &Held::new(&text, &[])), [], "seed {seed}");
     }
 }
+
+#[test]
+fn a_term_is_the_same_however_its_letters_are_encoded() {
+    let marks = |usage: &str, other: &str| {
+        let (text, revert, others) =
+            parse(&format!("Pay.< The “Gebühr” is ten.|>\nKeep.{{| Send the {usage} now.}}\n{other}"));
+        breaks(&revert, &Held::new(&text, &others)).len()
+    };
+    assert_eq!(
+        [marks("Gebühr", ""), marks("Gebu\u{308}hr", ""), marks("Gebühr", "A “Gebu\u{308}hr” is due.")],
+        [1, 1, 0]
+    );
+}

@@ -134,3 +134,18 @@ fn numbers_are_found_in_whatever_numerals_they_are_cited() {
         assert_eq!(find_clause(&clauses, name).unwrap().number.as_deref(), Some(number), "{name}");
     }
 }
+
+#[test]
+fn letters_read_alike_however_they_are_encoded() {
+    let text = "Capítulo 1\n\nArtículo 1. Precio.\n\nCláusula SÉPTIMA. Plazo.\n\nFait à Lyon\n\nAda\n";
+    let apart =
+        text.replace('í', "i\u{301}").replace('á', "a\u{301}").replace('É', "E\u{301}").replace('à', "a\u{300}");
+    let read = |text: &str| {
+        let words = |it: &retract_prose::Clause| retract_prose::name_key(&text[it.span.bytes.clone()]).into_owned();
+        Vec::from_iter(outline(text).iter().map(words))
+    };
+    assert_eq!((read(&apart), read(text).len()), (read(text), 3));
+    let twins = outline("# Gebühr\n\nOne.\n\n# Gebu\u{308}hr\n\nTwo.\n");
+    assert!(matches!(find_clause(&twins, "Gebühr"), Err(ClauseError::Ambiguous { .. })));
+    assert_eq!(find_clause(&twins, "Gebühr #2"), Ok(&twins[1]));
+}

@@ -308,3 +308,18 @@ fn beside_any_clause_of_any_outline_only_numbers_change() {
         }
     }
 }
+
+#[test]
+fn a_date_is_no_clause() {
+    for marked in [
+        "1. Sache.\n\n{|2. New.\n\n}{2|3}. Recht.\n\nUnterzeichnet in Erlbach\n\n3. März 2031\n",
+        "1. Sache.\n\n{|2. New.\n\n}{2|3}. Recht.\n\n3. 4. 2031\n",
+        "1. Sache.\n\n{|2. New.\n\n}{2|3}. Frist.\n\n2.2.2031 Abnahme\n",
+        "1. Sache.\n\n{|2. New.\n\n}{2|3}. Frist.\n\n3. Mai bis 4. Juni\n\n{3|4}. Recht.\n",
+        "1 Fees\n\nPay.\n\n{|2 New.\n\n}{2|3} Law\n\nOurs.\n\n3 March 2031\n",
+        "1. Fees.\n{|2. New.\n}{2|3}. March Payment.\n{3|4}. May end it.\n{4|5}. August Meier GmbH.\n",
+    ] {
+        let [before, after] = sides(marked);
+        assert_eq!(add(&before, Side::After, "1", "New.").unwrap().0, after);
+    }
+}

@@ -267,12 +267,12 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<(RevertScope
         }
         (None, None, None, Some(author)) if narrowings == 0 => {
             let (since_ms, until_ms) = parse_period(since.as_ref(), until.as_ref())?;
+            let meant = handle.read(|document| Ok(crate::sharing::check_writer(document, author))).await?;
             if !request.dry_run {
-                rights::require_taking_back(&handle.caller, author)?;
+                rights::require_taking_back(&handle.caller, meant.as_ref().unwrap_or(author))?;
             }
-            handle.read(|document| crate::sharing::check_writer(document, author)).await?;
             Ok(RevertScope::Author(AuthorWork {
-                author: author.clone(),
+                author: meant?,
                 since_ms,
                 until_ms,
                 spares_accepted: request.spare_accepted,

@@ -81,6 +81,7 @@ pub fn page(
 ) -> Result<(Vec<RunId>, Option<String>)> {
     let limit = page_size(page.limit)?;
     page.author.as_deref().map(crate::sharing::check_author).transpose()?;
+    let author = page.author.as_deref().map(|author| crate::sharing::written_as(document, author));
     let parse = |cursor: &str| -> Option<(u64, RunId)> {
         let (time, run) = cursor.split_once('-')?;
         Some((time.parse().ok()?, run.parse().ok()?))
@@ -94,7 +95,7 @@ pub fn page(
     let mut entries: Vec<(u64, RunId)> = newest_first
         .filter(|run| names.is_some_and(|(least, greatest)| (least..=greatest).contains(run)))
         .filter_map(|run| Some((document.signature(run)?, run)))
-        .filter(|(signature, _)| page.author.as_ref().is_none_or(|author| *author == signature.author))
+        .filter(|(signature, _)| author.as_ref().is_none_or(|author| *author == signature.author))
         .filter(|(signature, run)| {
             page.kind.is_none_or(|kind| kind == crate::word::kind_of(document, *run, signature).0)
         })

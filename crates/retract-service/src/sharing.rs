@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{self as api, Code, ReadAccess, Share, Shared, limits};
+use retract_prose::{is_same_name, name_key};
 use retract_sync::{Access, AccessAction, AccessChange, Need, Node, Query, Time, attribute, fold_name};
 use retract_text::{AuthorKind, ChangeId, Document, Key, Version};
 
@@ -85,7 +86,7 @@ impl Wanted {
     }
 
     /// The list that it comes to. A whole list whose sender names no revision may be stale, so it readmits nobody.
-    fn list(&self, access: &Access, is_seen: bool) -> Result<Option<Vec<String>>> {
+    fn list(&self, access: &Access, caller: &str, is_seen: bool) -> Result<Option<Vec<String>>> {
         let conflict = |message: String| Err(Failure::new(Code::Conflict, message));
         let ever = access.ever_listed();
         match (self, access.authors()) {
@@ -98,10 +99,13 @@ impl Wanted {
             }
             (Self::Amendment { .. }, None) => conflict("this document is open to everyone; restrict it first".into()),
             (Self::Amendment { add, remove }, Some(mut authors)) => {
-                if let Some(name) = remove.iter().find(|name| !ever.contains(name)) {
+                // Nobody can tell two encodings of a name apart, so both go.
+                let ever = BTreeSet::from_iter(ever.iter().map(|name| name_key(name)));
+                if let Some(name) = remove.iter().find(|name| !ever.contains(&name_key(name))) {
                     return conflict(format!("{name:?} has never been on this document's list; names must be exact"));
                 }
-                authors.retain(|name| remove.binary_search(name).is_err());
+                let remove = BTreeSet::from_iter(remove.iter().map(|name| name_key(name)));
+                authors.retain(|name| name == caller || !remove.contains(&name_key(name)));
                 authors.extend(
                     add.iter().filter(|name| authors.binary_search(name).is_err()).cloned().collect::<Vec<_>>(),
                 );
@@ -154,14 +158,39 @@ pub(super) fn check_author(author: &str) -> Result<()> {
     if fold_name(author).is_empty() { Err(Failure::bad("`author` is empty")) } else { Ok(()) }
 }
 
-/// Refuses an author who has written in this document only in another spelling.
-pub(super) fn check_writer(document: &Document, author: &str) -> Result<()> {
-    check_author(author)?;
+/// The author whom a request means: the one with these very characters, or else the only one whose letters are just encoded
+/// differently. Rights are checked against that, so nobody gains any by it.
+fn meant<'a>(typed: &'a str, known: impl Iterator<Item = &'a str>) -> String {
+    let alike = BTreeSet::from_iter(known.filter(|name| is_same_name(name, typed)));
+    alike.first().filter(|_| alike.len() == 1).map_or(typed, |name| name).to_owned()
+}
+
+/// The one that is [`meant`] among all that are known.
+pub(super) async fn known_as(api: &Api, caller: &Caller, author: String) -> Result<String> {
+    if author.is_ascii() {
+        return Ok(author);
+    }
+    let known = survey(api, caller, Query::Authors(vec![author.clone()])).await?.authors;
+    Ok(meant(&author, known.keys().map(String::as_str)))
+}
+
+fn writers(document: &Document) -> impl Iterator<Item = &str> {
     let all = document.runs().map(|(run, _)| run).chain(document.reverts());
-    let writers: BTreeSet<&str> = all.filter_map(|run| Some(document.signature(run)?.author.as_str())).collect();
+    all.filter_map(|run| Some(document.signature(run)?.author.as_str()))
+}
+
+/// The one that is [`meant`] among a document's writers.
+pub(super) fn written_as(document: &Document, author: &str) -> String {
+    if author.is_ascii() { author.to_owned() } else { meant(author, writers(document)) }
+}
+
+/// The same, which refuses an author who has written there only in another case or spacing.
+pub(super) fn check_writer(document: &Document, author: &str) -> Result<String> {
+    check_author(author)?;
+    let (author, writers) = (&*written_as(document, author), BTreeSet::from_iter(writers(document)));
     let folded = fold_name(author);
     let other = writers.iter().find(|name| fold_name(name) == folded).filter(|_| !writers.contains(author));
-    other.map_or(Ok(()), |spelling| Err(misspelt(author, spelling)))
+    other.map_or(Ok(author.to_owned()), |spelling| Err(misspelt(author, spelling)))
 }
 
 pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Shared>> {
@@ -217,7 +246,8 @@ fn write(
     let signature = node.sign(now, &handle.caller.writer(), "");
     let change = node.read(now, handle.doc, |document| {
         let access = Access::of(document);
-        let change = access.change_to(wanted.list(&access, seen.is_some())?.as_deref(), &signature);
+        let change =
+            access.change_to(wanted.list(&access, handle.caller.author(), seen.is_some())?.as_deref(), &signature);
         if let Some(change) = &change {
             seen.map_or_else(|| check_unseen(handle, &access, wanted), |seen| check_seen(&access, seen))?;
             check_creator(document, change)?;

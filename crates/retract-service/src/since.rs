@@ -163,7 +163,8 @@ impl Since {
         let remains = self.follow(&then.span.chars);
         let (left, both) = (self.old_in(&remains), self.old_in(&shared(&remains, &now.span.chars)));
         let old = self.old_in(&now.span.chars);
-        then.title == now.title && (both > 0 || left == 0 && old == 0) || 2 * both > left.max(old)
+        retract_prose::is_same_name(&then.title, &now.title) && (both > 0 || left == 0 && old == 0)
+            || 2 * both > left.max(old)
     }
 
     /// The refusal of the first edit that uses or cites a name that has passed to another clause. It shows where the

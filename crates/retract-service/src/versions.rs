@@ -3,6 +3,7 @@
 //! Each naming is a write of `version/name/NAME`, `version/sent` or `version/received`, whose value is a [`Named`].
 
 use retract_api::{Code, NameVersion, NamedVersion, PlainPage, Time, VersionList, VersionNamed};
+use retract_prose::{caseless_key, is_same_name};
 use retract_text::{AttributeWrite, Document, RunId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,7 @@ pub struct Named {
 }
 
 pub fn is_same_party(one: &str, other: &str) -> bool {
-    one.trim().to_lowercase() == other.trim().to_lowercase()
+    caseless_key(one.trim()) == caseless_key(other.trim())
 }
 
 /// Whom a version was sent to or received from.
@@ -53,6 +54,12 @@ impl Named {
     }
 }
 
+/// The attributes of the versions with this name. Earlier releases let two have it, if their letters were encoded differently.
+fn namesakes(document: &Document, name: &str) -> impl Iterator<Item = String> {
+    let all = document.attributes(BY_NAME).map(|(attribute, _)| attribute);
+    all.filter(move |attribute| is_same_name(&attribute[BY_NAME.len()..], name)).map(str::to_owned)
+}
+
 /// A version or a change, or else a name as the writes that `counts` accepts give it.
 fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&AttributeWrite) -> bool) -> Result<Version> {
     let writes = |attribute: String| Vec::from_iter(document.writes_of(&attribute).into_iter().filter(&counts));
@@ -60,7 +67,10 @@ fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&Attribute
         Vec::from_iter(writes.iter().filter_map(|write| Named::read(write)?.version.parse::<Version>().ok()))
     };
     let mut found = match text.split_once(':') {
-        Some(("name", name)) => versions(writes(format!("{BY_NAME}{name}"))),
+        Some(("name", name)) => {
+            let exact = versions(writes(format!("{BY_NAME}{name}")));
+            if exact.is_empty() { versions(namesakes(document, name).flat_map(writes).collect()) } else { exact }
+        }
         Some(("time", time)) => {
             let time = time.parse().map_or_else(|_| Time::Text(time.to_owned()), Time::Millis);
             let wrong = |_| Failure::bad("`time:` takes milliseconds since 1970, or a time like 2027-01-04T09:30:00Z");
@@ -114,10 +124,10 @@ pub async fn name(handle: Handle, Body(request): Body<NameVersion>) -> Result<Re
         return Err(Failure::bad("`name` is empty"));
     }
     let (key, attribute) = (handle.caller.key(key.as_deref(), &("version", &name, &at))?, format!("{BY_NAME}{name}"));
-    let _turn = handle.line_up(&attribute).await;
+    let _turn = handle.line_up(&retract_prose::name_key(&attribute)).await;
     let prepare = async {
         let version = handle.version_at(at.as_deref()).await?;
-        if handle.read(|document| Ok(document.attribute(&attribute).is_some())).await? {
+        if handle.read(|document| Ok(namesakes(document, &name).next().is_some())).await? {
             return Err(Failure::new(Code::Conflict, "a version has that name already"));
         }
         Ok((attribute.clone(), to_value(&Named { version: version.to_string(), to: None, from: None })))

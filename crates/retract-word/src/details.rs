@@ -82,7 +82,8 @@ pub(crate) fn digest(thing: impl Hash) -> u64 {
 
 /// Only the letters and digits, in lower case.
 pub(crate) fn essence(chars: impl Iterator<Item = char>) -> String {
-    chars.filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    let all = String::from_iter(chars);
+    retract_prose::name_key(&all).chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 impl Details {

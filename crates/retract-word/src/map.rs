@@ -64,6 +64,7 @@ pub(crate) struct More {
     pub shifts: BTreeMap<(u32, u32), bool>,
     /// The format and the first number of footnotes and of endnotes, unless they are the usual ones.
     pub notes: [Option<(String, u32)>; 2],
+    pub highlights: crate::layout::Highlights,
     /// By their first atoms.
     pub list_fields: BTreeMap<Atom, ListField>,
     /// By row, the columns of its table's grid that it leaves out before its first cell.

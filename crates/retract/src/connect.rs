@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use retract_client::api::{self, Code};
 use retract_client::{Client, Doc};
 use retract_peer::access::Kind;
+use retract_prose::caseless_key;
 
 use crate::operate::{self, ClusterFile};
 use crate::terminal::line;
@@ -172,7 +173,7 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     } else {
         Default::default()
     };
-    let titled = |doc: &api::DocSummary| doc.title.to_lowercase() == name.to_lowercase() && !doc.id.starts_with(name);
+    let titled = |doc: &api::DocSummary| caseless_key(&doc.title) == caseless_key(name) && !doc.id.starts_with(name);
     docs.extend(by_title.docs.iter().filter(|doc| titled(doc)).cloned());
     let entries = |docs: Vec<api::DocSummary>| docs.into_iter().map(|doc| (doc.id, doc.title)).collect::<Vec<_>>();
     if docs.is_empty() && !by_title.unreachable.is_empty() {

@@ -9,6 +9,7 @@ import type { Doc, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
 import { unheard } from "../sync/currency";
 import { useDroppedFiles } from "../ui/drop";
+import { isWordFile, SenderDialog } from "../word/senders";
 import { exportWord } from "../word/sending";
 import { count, shorten, when } from "../ui/format";
 import { attempt, notify, warn } from "../ui/notices";
@@ -93,10 +94,9 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
   const { client, show, report } = props;
   const picker = useRef<HTMLInputElement>(null);
   const name = importing.value?.client === client ? importing.value.name : "";
-  const importPicked = async (files: File[]) => {
-    picker.current!.value = "";
+  const importAll = async (files: File[], senders = new Map<File, string>()) => {
     report([]);
-    const { docs, failures } = await importFiles(client, files);
+    const { docs, failures } = await importFiles(client, files, senders);
     if (client.isClosed) return;
     // Whoever has gone on to something else may be typing, and the next keys must land there.
     const waiting = picker.current && !document.querySelector("dialog[open], input:focus");
@@ -105,7 +105,13 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
     else failures.forEach(warn);
     if (files.length > 1 || docs.length) notify(`Imported ${docs.length} of ${count(files.length, "file")}.`);
   };
-  useDroppedFiles((files) => attempt(importPicked(files)));
+  const importPicked = (files: File[]) => {
+    picker.current!.value = "";
+    const start = (senders?: Map<File, string>) => attempt(importAll(files, senders));
+    if (!files.some(isWordFile)) return start();
+    show(<SenderDialog key={randomId()} files={files.filter(isWordFile)} start={start} onClose={() => show()} />);
+  };
+  useDroppedFiles(importPicked);
   const blank = async (title: string) => {
     const form = document.querySelector<HTMLDialogElement>("dialog[open]")!;
     const doc = await create(client, title);
@@ -122,7 +128,7 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
         accept=".docx,.md,.markdown,.txt,text/*"
         multiple
         hidden
-        onChange={() => attempt(importPicked([...picker.current!.files!]))}
+        onChange={() => importPicked([...picker.current!.files!])}
       />
       <span class="muted" role="status">
         {name && `Importing “${shorten(name, 40)}”…`}

@@ -7,7 +7,7 @@ import { Words } from "../editor/marks";
 import { OBJECT } from "../sync/changes";
 import { extentOf, told } from "./paragraphs";
 
-const STYLES = ["bold", "italic", "underline", "hidden", "struck", "raised", "lowered"] as const;
+const STYLES = ["bold", "italic", "underline", "hidden", "struck", "raised", "lowered", "highlighted"] as const;
 const NAMES: Partial<Record<Embedded["kind"], string>> = {
   contents: "Contents",
   image: "Image",

@@ -9,10 +9,11 @@ import { saveFile } from "../pages/files";
 import type { Workspace } from "../pages/workspace";
 import { OBJECT } from "../sync/changes";
 import { count, shorten, when } from "../ui/format";
-import { warnIfUnsaved } from "../ui/notices";
+import { notify, warnIfUnsaved } from "../ui/notices";
 import { Dialog, Problem } from "../ui/parts";
 import { nameOf } from "./authors";
 import { beginsDeletedNote } from "./paragraphs";
+import { STRIPPED } from "./senders";
 
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
 const TO_CONFIRM = ["hidden_text", "unread_content", "unsent_base"];
@@ -25,6 +26,7 @@ export async function exportWord(client: Client, route: string, title: string, b
     new Blob([bytes], { type: WORD_TYPE }),
   );
   warnIfUnsaved(exported);
+  if (exported.stripped) notify(`The first file did not come from them, so theirs lacks ${STRIPPED}.`);
 }
 
 export function versionName({ name, to, from, created_ms }: NamedVersion): string {
@@ -114,6 +116,7 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
           <input name="to" maxLength={1000} autocomplete="off" placeholder="Leave empty for a copy of your own" />
           <span class="muted">
             With a recipient, this version is recorded as sent, and their reply can be matched to it.
+            {doc.isWord && ` Unless the first file came from them, they get it without ${STRIPPED}.`}
           </span>
         </label>
       )}

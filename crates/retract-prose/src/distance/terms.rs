@@ -3,6 +3,7 @@
 //! The two cases mirror each other. The revert removes a name of the run's that others' text uses, or others have
 //! replaced a name that the restored text uses.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ use crate::compare::plain;
 use crate::sentences::trim_end;
 use crate::span::Ruler;
 use crate::words::{is_blank, is_letter};
-use crate::{Grain, grain_at, values};
+use crate::{Grain, grain_at, name_key, values};
 
 /// Each name costs a search of the text, so no more than this many are looked for.
 const MOST_NAMES: usize = 256;
@@ -42,14 +43,14 @@ fn orphans(
     users: &[&Hunk],
     counts: impl Fn(&Hunk, bool) -> bool,
 ) -> Vec<Range<usize>> {
-    let used: FxHashSet<&str> = users.iter().flat_map(|hunk| capitalised(&hunk.now)).collect();
+    let used: FxHashSet<_> = users.iter().flat_map(|hunk| capitalised(&hunk.now)).collect();
     let mut names = BTreeSet::new();
     for hunk in
-        removers.iter().filter(|hunk| !used.is_empty() && capitalised(&hunk.before).any(|word| used.contains(word)))
+        removers.iter().filter(|hunk| !used.is_empty() && capitalised(&hunk.before).any(|word| used.contains(&word)))
     {
         let removed =
             removed_names(&scene.window(hunk)).into_iter().filter(|&(_, is_defined)| counts(hunk, is_defined));
-        names.extend(removed.map(|(name, _)| name).filter(|name| capitalised(name).any(|word| used.contains(word))));
+        names.extend(removed.map(|(name, _)| name).filter(|name| capitalised(name).any(|word| used.contains(&word))));
     }
     if names.is_empty() {
         return Vec::new();
@@ -73,9 +74,9 @@ fn orphans(
 }
 
 /// The words that start with a capital, without a plural's `s`.
-fn capitalised(text: &str) -> impl Iterator<Item = &str> {
+fn capitalised(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
     let words = text.split(|c| !is_letter(c)).filter(|word| word.len() > 1 && word.starts_with(char::is_uppercase));
-    words.map(singular)
+    words.map(singular).map(name_key)
 }
 
 fn singular(name: &str) -> &str {
@@ -113,9 +114,13 @@ fn is_quoted(text: &[char], name: &Range<usize>) -> bool {
 }
 
 /// The bytes of a name, or of its plural, wherever it is whole words.
-fn uses<'a>(text: &'a str, name: &'a str) -> impl Iterator<Item = Range<usize>> {
-    memmem::find_iter(text.as_bytes(), name).filter_map(|start| {
-        let end = start + name.len() + usize::from(text[start + name.len()..].starts_with('s'));
+fn uses<'a>(text: &'a str, name: &str) -> impl Iterator<Item = Range<usize>> + use<'a> {
+    let ends = crate::names::forms(name).into_iter().flat_map(|form| {
+        let len = form.len();
+        memmem::find_iter(text.as_bytes(), &form).into_owned().map(move |start| (start, start + len))
+    });
+    ends.filter_map(|(start, end)| {
+        let end = end + usize::from(text[end..].starts_with('s'));
         (!text[..start].ends_with(is_letter) && !text[end..].starts_with(is_letter)).then_some(start..end)
     })
 }

@@ -4,6 +4,8 @@ use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
 
+use crate::caseless_key;
+
 /// From the outermost rank to the innermost.
 const WORDS: [&str; 5] = [
     "exhibit schedule annex annexure appendix attachment addendum anlage anhang annexe anexo apéndice apêndice allegato \
@@ -31,14 +33,14 @@ static RANKS: LazyLock<FxHashMap<&str, usize>> = LazyLock::new(|| {
 
 /// The rank of a word in any case, and the form that it shares with the other members of its list.
 pub(super) fn level(word: &str) -> Option<(usize, &'static str)> {
-    let word = (2..=LONGEST_WORD).contains(&word.len()).then(|| word.to_lowercase())?;
+    let word = (2..=LONGEST_WORD).contains(&word.len()).then(|| caseless_key(word))?;
     let (&known, &rank) = RANKS.get_key_value(&word[..])?;
     Some((rank, if rank < FIRST_CLAUSE_RANK { known } else { ["article", "section"][rank - FIRST_CLAUSE_RANK] }))
 }
 
 /// The level that some letters name, in lower case.
 pub(crate) fn level_word(letters: &[char]) -> Option<&'static str> {
-    let word = String::from_iter(letters.iter().take(LONGEST_WORD).flat_map(|c| c.to_lowercase()));
+    let word = caseless_key(&String::from_iter(letters.iter().take(LONGEST_WORD)));
     RANKS.get_key_value(&word[..]).map(|(known, _)| *known)
 }
 

@@ -108,7 +108,7 @@ impl Line<'_> {
     /// It may be the first line of a signature block, or of whatever else ends the terms.
     pub fn is_closing(&self) -> bool {
         let words = self.text.trim_start_matches(|c: char| "*_[(".contains(c));
-        let start: String = words.chars().take(40).filter(|c| *c != '*').flat_map(char::to_lowercase).collect();
+        let start = crate::caseless_key(&String::from_iter(words.chars().take(40).filter(|c| *c != '*')));
         let label = start.split(':').next().unwrap_or_default().trim_end_matches([',', '.', ' ']);
         let worded = CLOSINGS.split('|').any(|closing| start.starts_with(closing))
             || CLOSING_LABELS.split('|').any(|known| known == label);

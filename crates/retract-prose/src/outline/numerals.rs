@@ -149,7 +149,9 @@ pub(super) fn spelled(label: &str) -> Option<u32> {
 
 /// How long the number in words is that a text starts with.
 pub(super) fn spelled_len(text: &str) -> Option<usize> {
-    let word_end = |from: usize| text[from..].find(|c: char| !c.is_alphabetic()).map_or(text.len(), |len| from + len);
+    let word_end = |from: usize| {
+        text[from..].find(|c: char| !crate::is_letter(c) || c.is_numeric()).map_or(text.len(), |len| from + len)
+    };
     let first = word_end(0);
     let second = text[first..].starts_with([' ', '-']).then(|| word_end(first + 1)).filter(|&end| end > first + 1);
     second.into_iter().chain([first]).find(|&end| spelled(&text[..end]).is_some())

@@ -53,6 +53,7 @@ pub(super) async fn start(
     check_name("reason", &request.reason)?;
     let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
     let SweepRequest { author, reason, key, dry_run, previewed, spare_accepted: spares_accepted, .. } = request;
+    let author = sharing::known_as(&api, &caller, author).await?;
     let content =
         (if spares_accepted { "sparing sweep" } else { "sweep" }, &author, since_ms, until_ms, &reason, &previewed);
     let stored_key = caller.key(key.as_deref(), &content)?;

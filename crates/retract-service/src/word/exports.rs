@@ -244,6 +244,7 @@ impl Job {
                 .chain(unapplied.take(MOST_WARNINGS))
                 .chain(super::warnings(of_file, offset))
                 .collect(),
+            stripped: is_for_stranger,
             after: self.stamp.and_then(|stamp| document.version_of(stamp)).map(|version| version.to_string()),
             saved: self.saved,
         })

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use retract_api::{Code, Element, FileWarning, ImportRequest, Imported, NotApplied, WarningKind, limits};
+use retract_prose::name_key;
 use retract_text::{Change, ChangeId, Document, Key, RunId, Signature, Unit, Version};
 use retract_word::{Bulk, Opened, Reply as Differences, Unapplied};
 use rustc_hash::FxHashSet;
@@ -275,13 +276,14 @@ impl Returned {
     fn our_authors(&self, document: &Document) -> Vec<bool> {
         let own = || document.runs().filter(|&(run, _)| super::Outside::of(document, run).is_none());
         let senders = document.writes_of(SENT).into_iter().filter_map(|write| document.signature(write.run));
-        let names = FxHashSet::from_iter(own().map(|(_, by)| by).chain(senders).map(|by| &by.author));
+        let names = FxHashSet::from_iter(own().map(|(_, by)| by).chain(senders).map(|by| name_key(&by.author)));
         // Word keeps only the minute.
         let times =
             own().map(|(run, _)| views::started_ms(document, run)).flat_map(|ms| [ms - ms % 1_000, ms - ms % 60_000]);
         let times = FxHashSet::from_iter(times);
-        let is_ours =
-            |it: &retract_word::Author| names.contains(&it.name) && it.time_ms.is_some_and(|ms| times.contains(&ms));
+        let is_ours = |it: &retract_word::Author| {
+            names.contains(&name_key(&it.name)) && it.time_ms.is_some_and(|ms| times.contains(&ms))
+        };
         self.opened.authors.iter().map(is_ours).collect()
     }
 

@@ -7,6 +7,7 @@
 //! | `sources` | What its characters are to the document's file: [`Sources`] |
 
 use retract_api::{AuthorKind, Code, limits};
+use retract_prose::name_key;
 use retract_sync::attribute::OUTSIDE;
 use retract_text::{Change, Document, Key, Kinship, Marked, Review, RunId, Signature, Unit, Version, Written};
 use retract_word::{Author, Comment, Map, Source, State, Thread};
@@ -61,16 +62,17 @@ pub fn with_open_changes(
 ) -> Result<State> {
     let (runs, firsts) = (
         stored.runs(),
-        FxHashMap::from_iter(authors.iter().enumerate().rev().map(|(index, it)| (&it.name, index as u32))),
+        FxHashMap::from_iter(
+            authors.iter().enumerate().rev().map(|(index, it)| (name_key(&it.name).into_owned(), index as u32)),
+        ),
     );
     let mut traced = document.traced(Some(version), &runs)?;
     for trace in &mut traced.traces {
         trace.by = trace.source.and_then(|(kinship, run, _)| matches!(kinship, Kinship::Own).then_some(run));
     }
-    let open = runs
-        .into_iter()
-        .filter(|&run| document.review_of(run) == Review::Open)
-        .filter_map(|run| Some((run, *firsts.get(&Outside::of(document, run).filter(|it| !it.untracked)?.name)?)));
+    let open = runs.into_iter().filter(|&run| document.review_of(run) == Review::Open).filter_map(|run| {
+        Some((run, *firsts.get(&*name_key(&Outside::of(document, run).filter(|it| !it.untracked)?.name))?))
+    });
     let open = FxHashMap::from_iter(open);
     Ok(stored.state(map, &traced, |run| open.get(&run).copied()))
 }
@@ -141,7 +143,7 @@ impl Scribe<'_> {
                 Hand::Untracked(from) => Outside { name: from.to_owned(), time_ms: None, untracked: true },
             };
             let (index, time_ms) =
-                (*by_name.entry((own.name.clone(), own.untracked)).or_insert(hands.len()), own.time_ms);
+                (*by_name.entry((name_key(&own.name).into_owned(), own.untracked)).or_insert(hands.len()), own.time_ms);
             hands.extend((index == hands.len()).then(|| (own, Sources::default())));
             let (first, Sources(all)) = &mut hands[index];
             first.time_ms = first.time_ms.into_iter().chain(time_ms).min();
@@ -278,7 +280,10 @@ impl Known {
     }
 
     fn words(text: &str) -> String {
-        text.chars().filter(|&c| !c.is_whitespace() && !c.is_control() && c != char::REPLACEMENT_CHARACTER).collect()
+        name_key(text)
+            .chars()
+            .filter(|&c| !c.is_whitespace() && !c.is_control() && c != char::REPLACEMENT_CHARACTER)
+            .collect()
     }
 
     /// The one that a comment of a file is, which no other can then be.
@@ -286,7 +291,8 @@ impl Known {
         let alike = self.0.get_mut(&Self::words(text))?;
         let is_it = |own: &Trace| {
             author.time_ms.is_none_or(|time| time.abs_diff(own.time_ms) < MINUTE_MS)
-                && (author.name == NOBODY || own.name.as_ref().is_none_or(|name| name.trim().starts_with(&author.name)))
+                && (author.name == NOBODY
+                    || own.name.as_ref().is_none_or(|name| name_key(name.trim()).starts_with(&*name_key(&author.name))))
         };
         Some(alike.remove(alike.iter().position(is_it)?).run)
     }

@@ -1,5 +1,6 @@
 //! What a party has had and has written, and so what may go to it unasked.
 
+use retract_prose::name_key;
 use retract_text::{Document, RunId, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -63,14 +64,17 @@ pub fn has_had(document: &mut Document, party: Option<&str>, version: &Version) 
 pub fn newcomers(document: &Document, authors: &[retract_word::Author]) -> Vec<bool> {
     let mut minutes = FxHashMap::<_, Vec<u64>>::default();
     for (run, outside) in document.runs().filter_map(|(run, _)| Some((run, Outside::of(document, run)?))) {
-        minutes.entry(outside.name).or_default().push(views::started_ms(document, run) / MINUTE_MS);
+        minutes
+            .entry(name_key(&outside.name).into_owned())
+            .or_default()
+            .push(views::started_ms(document, run) / MINUTE_MS);
     }
     let senders = document.writes_of(SENT).into_iter().filter_map(|write| document.signature(write.run));
-    let ours = document.runs().map(|(_, by)| by).chain(senders).map(|by| &by.author[..]);
-    let ours = FxHashSet::from_iter(ours.chain([NOBODY]));
+    let ours = document.runs().map(|(_, by)| by).chain(senders).map(|by| name_key(&by.author));
+    let ours = FxHashSet::from_iter(ours.chain([NOBODY.into()]));
     let is_new = |retract_word::Author { name, time_ms }: &retract_word::Author| {
         let is_later = |known: &Vec<u64>| time_ms.is_some_and(|ms| !known.contains(&(ms / MINUTE_MS)));
-        !ours.contains(&name[..]) && minutes.get(name).is_none_or(is_later)
+        !ours.contains(&name_key(name)) && minutes.get(&*name_key(name)).is_none_or(is_later)
     };
     authors.iter().map(is_new).collect()
 }

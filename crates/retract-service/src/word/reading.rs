@@ -156,10 +156,11 @@ fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u3
         retract_word::Align::Right => Align::Right,
         retract_word::Align::Justify => Align::Justify,
     };
-    let format = |retract_word::Format { at, len, bold, italic, underline, hidden, struck, raised, lowered }| {
-        let (at, len) = extent(at, len);
-        Format { at, len, bold, italic, underline, hidden, struck, raised, lowered }
-    };
+    let format =
+        |retract_word::Format { at, len, bold, italic, underline, hidden, struck, raised, lowered, highlighted }| {
+            let (at, len) = extent(at, len);
+            Format { at, len, bold, italic, underline, hidden, struck, raised, lowered, highlighted }
+        };
     let object =
         |retract_word::Object { at, kind, shown }| Embedded { at: extent(at, 0).0, kind: element(kind), shown };
     let (formats, objects) =

@@ -2,6 +2,7 @@
 
 mod bookmarks;
 mod guard;
+mod highlights;
 mod marks;
 mod numbers;
 mod paragraphs;
@@ -22,6 +23,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use bookmarks::Place;
 pub use guard::{Guard, ReadOnly};
+pub(crate) use highlights::{Highlights, note_placeholders};
 use numbers::Number;
 pub use paragraphs::{Cell, Format, Object, Paragraph};
 pub(crate) use references::{LONGEST_TARGET, MOST_TARGETED, Value, note_first_values};

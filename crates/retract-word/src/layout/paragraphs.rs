@@ -58,6 +58,7 @@ pub struct Format {
     pub struck: bool,
     pub raised: bool,
     pub lowered: bool,
+    pub highlighted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,22 +116,27 @@ impl Layout<'_> {
 
     pub(super) fn formats(&self, line: &Line, tokens: Range<usize>) -> Vec<Format> {
         let (base, mut spans) = (self.mark(line).look.format, Spans::of(self.map));
-        let (mut found, mut next) = (Vec::<(Range<u32>, (u8, Option<bool>))>::new(), 0);
+        let (mut found, mut next) = (Vec::<(Range<u32>, (u8, Option<bool>, bool))>::new(), 0);
         for token in &self.tokens[tokens.start..tokens.end - 1] {
             let span = spans.at(token.atom);
             let (props, switches) = token.props(self.map, span);
             // An object, such as a note's number, has a look of its own.
-            let shift = self.map.more.shifts.get(&(self.map.frame(span.frame).story, props.start));
-            let format =
-                (switches.over(base), shift.copied().filter(|_| !props.is_empty() && token.ch != crate::OBJECT));
+            let story = self.map.frame(span.frame).story;
+            let shift = self.map.more.shifts.get(&(story, props.start));
+            let is_lit = self.highlight(token, story, props).is_some_and(|(_, is_spent)| !is_spent);
+            let format = (
+                switches.over(base),
+                shift.copied().filter(|_| !props.is_empty() && token.ch != crate::OBJECT),
+                is_lit,
+            );
             match found.last_mut() {
-                _ if token.at < next || format == (0, None) => {}
+                _ if token.at < next || format == (0, None, false) => {}
                 Some((chars, last)) if (chars.end, *last) == (token.at, format) => chars.end += 1,
                 _ => found.push((token.at..token.at + 1, format)),
             }
             next = token.at + 1;
         }
-        let format = |(chars, (format, shift)): (Range<u32>, (u8, Option<bool>))| {
+        let format = |(chars, (format, shift, highlighted)): (Range<u32>, (u8, Option<bool>, bool))| {
             let [bold, italic, underline, hidden, struck] =
                 [BOLD, ITALIC, UNDERLINE, HIDDEN, STRUCK].map(|bit| format & bit != 0);
             let [raised, lowered] = [true, false].map(|it| shift == Some(it));
@@ -144,6 +150,7 @@ impl Layout<'_> {
                 struck,
                 raised,
                 lowered,
+                highlighted,
             }
         };
         found.into_iter().map(format).collect()

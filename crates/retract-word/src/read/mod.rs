@@ -363,6 +363,8 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     }
     map.details.namer = crate::codes::Namer::of(file, &map.styles);
     map.more.shifts = map.details.shifts().collect();
+    map.more.highlights = properties.highlights;
+    layout::note_placeholders(&mut map, &pieces);
     let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
     let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
     layout::note_first_values(&mut opened.map, &accepted, original.as_ref());

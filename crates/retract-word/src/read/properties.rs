@@ -35,6 +35,7 @@ pub struct Properties {
     table_styles: FxHashMap<String, boxes::Lines>,
     /// By the IDs of the styles that have such a font.
     symbol_fonts: FxHashMap<String, String>,
+    pub highlights: crate::layout::Highlights,
 }
 
 fn is_ignored(path: &str) -> bool {
@@ -129,7 +130,7 @@ impl Properties {
         let font = |layer| Some(details.resolved([layer]).get("rFonts.ascii")?.to_string());
         let fonts = run_styles.iter().filter_map(|(id, &layer)| Some((id.clone(), font(layer)?)));
         let symbol_fonts = fonts.filter(|(_, font)| is_symbol_font(font)).collect();
-        Self { details, known: FxHashMap::default(), run_styles, table_styles: boxes::of_styles(&styles), symbol_fonts }
+        Self { details, run_styles, table_styles: boxes::of_styles(&styles), symbol_fonts, ..Self::default() }
     }
 
     /// That of a run, if its letters show as symbols.
@@ -169,6 +170,10 @@ impl Properties {
                     let style = xml::value(node, "rStyle").and_then(|id| self.run_styles.get(id).copied());
                     let own = self.add(layer(Some(node), style));
                     self.details.props.insert((story, xml::inside(node).start), own);
+                    let highlight = child(node, "highlight").filter(|it| it.attribute("val") != Some("none"));
+                    self.highlights
+                        .elements
+                        .extend(highlight.map(|it| ((story, xml::inside(node).start), Bytes::of(it))));
                 }
                 "tblPr" | "trPr" | "tcPr" => {
                     let mut own = layer(Some(node), None);

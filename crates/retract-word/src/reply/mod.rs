@@ -119,8 +119,13 @@ pub fn compare(map: &Map, base: &State, returned: &Opened) -> Reply {
     }
     let (ours, file) = (&Side::new(map, base, Runs::default()), &Side::made_from(map, &returned.map, &whole, tracks));
     let (deleted, inserted, twins, strays, redrawn, not_applied, not_deleted) = Default::default();
-    let names =
-        &Vec::from_iter(returned.authors.iter().zip(0..).map(|(it, index)| *firsts.entry(&it.name).or_insert(index)));
+    let names = &Vec::from_iter(
+        returned
+            .authors
+            .iter()
+            .zip(0..)
+            .map(|(it, index)| *firsts.entry(retract_prose::name_key(&it.name)).or_insert(index)),
+    );
     let places = vec![None; file.chars.len()];
     let mut comparer = Comparer {
         base: ours,

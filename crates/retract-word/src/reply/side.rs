@@ -74,7 +74,8 @@ impl<'a> Side<'a> {
                 worded = if token.ch == OBJECT { worded } else { at };
                 let both = [paragraph.look, joined];
                 [formats[at], joined_formats[at]] = both.map(|look| switches.over(look.format));
-                let key = (mark, frame, props, token.is_mark());
+                let is_filled = !layout.spent_highlight(token, map.frame(frame).story, props).is_empty();
+                let key = (mark, frame, props, token.is_mark(), is_filled);
                 let found: [(u64, u32); 2] =
                     last.filter(|(last, _)| *last == key).map(|(_, looks)| looks).unwrap_or_else(|| {
                         both.map(|look| {
@@ -86,9 +87,10 @@ impl<'a> Side<'a> {
                             let [style, table, defaults] =
                                 styles.map(|layers| Some(layers?[usize::from(!token.is_mark())]));
                             let layers = [details.of_props(map.frame(frame).story, props), style, table, defaults];
-                            *digests.entry(layers).or_insert_with(|| {
+                            *digests.entry((layers, is_filled)).or_insert_with(|| {
                                 let mut all = details.resolved(layers.into_iter().flatten());
                                 all.retain(|path, value| supplied.get(path) != Some(value));
+                                all.retain(|path, _| !is_filled || *path != "highlight.val");
                                 let language = number(all.remove(LANGUAGE));
                                 (digest(all), language)
                             })

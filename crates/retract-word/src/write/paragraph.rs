@@ -11,13 +11,15 @@ use crate::layout::{Kind, Line, Token};
 use crate::map::{Embedded, FrameIx, Leaf, ObjectKind, Site, Span, Spans};
 use crate::xml::{self, Bytes};
 
+/// The story and the bytes of a run's properties, and those among them that are left out.
+type Props = (u32, Bytes, Bytes);
+
 /// The elements that are open within a paragraph, from the outside in.
 #[derive(Default)]
 struct Open {
     wrappers: Vec<Wrapper>,
     change: Tracked,
-    /// With the story and the bytes of its properties.
-    run: Option<(u32, Bytes)>,
+    run: Option<Props>,
     text: bool,
 }
 
@@ -158,7 +160,7 @@ impl<'a> Writer<'a, '_> {
     fn content(&mut self, items: &[Item], mark: Item, has_anchors: bool) {
         let (map, versions) = (self.job.map, self.job.versions);
         let (mut open, mut spans, mut last) = (Open::default(), Spans::of(map), None);
-        let (mut wanted, mut run) = (Vec::new(), (0, Bytes::default()));
+        let (mut wanted, mut run) = (Vec::new(), Props::default());
         for (position, item) in items.iter().enumerate() {
             let Some((side, token)) = item.latest().and_then(|(it, unit)| Some((it, versions.token(it, unit)?))) else {
                 continue;
@@ -170,8 +172,9 @@ impl<'a> Writer<'a, '_> {
             if last.replace((span.start, token.kind, side)) != Some((span.start, token.kind, side)) {
                 wanted = versions.0[side].wrappers(token).collect();
                 wanted.reverse();
-                run = (map.frame(span.frame).story, token.props(map, span).0);
+                run = (map.frame(span.frame).story, token.props(map, span).0, Bytes::default());
             }
+            run.2 = versions.0[side].spent_highlight(token, run.0, run.1);
             if !open.wrappers.iter().map(|(frame, _)| frame).eq(&wanted) {
                 self.end_change(&mut open);
                 let is_whole = wanted.last().is_some_and(|&it| self.is_all_changed(it, &items[position..]));
@@ -198,7 +201,7 @@ impl<'a> Writer<'a, '_> {
         kinds(&items[0]) != [false; 2] && items.iter().take_while(is_inside).all(|item| kinds(item) == kinds(&items[0]))
     }
 
-    fn leaf(&mut self, token: &Token, span: &Span, run: (u32, Bytes), open: &mut Open) {
+    fn leaf(&mut self, token: &Token, span: &Span, run: Props, open: &mut Open) {
         let leaf = if token.kind == Kind::Own { &span.leaf } else { &Leaf::Text };
         if let &Leaf::Bare(xml) = leaf {
             self.end_run(open);
@@ -213,7 +216,7 @@ impl<'a> Writer<'a, '_> {
             self.sheet.put("<w:r>");
             if !run.1.is_empty() {
                 self.sheet.put("<w:rPr>");
-                self.sheet.copy(run.0, run.1);
+                self.sheet.copy_without(run.0, run.1, &mut [run.2]);
                 self.sheet.put("</w:rPr>");
             }
             open.run = Some(run);

@@ -11,4 +11,5 @@ mod numbers;
 mod reading;
 mod replies;
 mod seeded;
+mod templates;
 mod writing;

@@ -1,6 +1,6 @@
 //! Text and Markdown, out and back.
 
-use retract_word::{Export, Source, State, View, compare_text, export_text, open};
+use retract_word::{Export, Source, State, View, compare_text, export_text, open, text_warnings};
 
 use crate::build::{File, MAIN, styled};
 use crate::drafting::Draft;
@@ -259,4 +259,56 @@ fn whatever_they_do_to_paragraphs_goes_out_again_as_they_wrote_it_and_our_notes_
         assert!(ours == theirs || is_parted, "{text:?} is {now:?}, and not {theirs:?}");
         assert_eq!(now.matches("note").count(), text.matches("note").count());
     });
+}
+
+const AS_TYPED: [&str; 11] = [
+    "Party <A> repays Party <B>, <S>, <I> and <u> on demand.",
+    "Enter <code>, <details> and <TABLE>, or ask <HR> in <BR>.",
+    "If a <p and q=r> holds, write </b>.",
+    "Notices to Ada <ada@example.com> by <date:dd.mm>.",
+    "An empty [](https://example.com) box",
+    "~~~ End",
+    "1. Januar 2031: 840 EUR\n1. April 2031: 840 EUR\n1. Juli 2031: 840 EUR",
+    "1. Jan.\n1. Okt. eines Jahres\n1. Ma\u{308}rz",
+    "1. ledna\n1. července",
+    "1. 4. 2031\n1. 7. 2031",
+    "1. Quartal 2031\n1. Quartal 2032",
+];
+
+#[test]
+fn letters_dates_and_addresses_go_out_as_typed() {
+    for lines in AS_TYPED {
+        let state = state(&[&lines.replace('\n', "\n\n")]);
+        let sent = Draft::read(&clean(&state));
+        assert_eq!((sent.text(), text_warnings(&state)), (format!("{lines}\n"), Vec::new()));
+        assert!(sent.paragraphs().iter().all(|it| !it.formats.iter().any(|it| it.bold || it.struck || it.italic)));
+    }
+    let html = "Party <B> is <B>bold</B><br>or <b>\nlong</b>\n<ul><li>a<li>b</ul><https://example.com>";
+    assert_eq!(
+        Draft::read(&clean(&state(&[html]))).text(),
+        "Party <B> is bold\u{2028}or \nlong\na bhttps://example.com\n"
+    );
+}
+
+#[test]
+fn a_list_that_goes_out_with_other_numbers_is_named_once() {
+    let counted = state(&["1. Etage links\n1. Etage rechts\n1. Etage hinten\n"]);
+    assert_eq!(Draft::read(&clean(&counted)).text(), "1. Etage links\n2. Etage rechts\n3. Etage hinten\n");
+    assert_eq!(Vec::from_iter(text_warnings(&counted).iter().map(|it| it.at)), [Some(15)]);
+    let escaped = state(&[&counted.text().replace("1.", "1\\.")]);
+    assert_eq!(
+        (Draft::read(&clean(&escaped)).text(), text_warnings(&escaped)),
+        (counted.text().to_owned(), Vec::new())
+    );
+}
+
+#[test]
+fn what_the_last_release_sent_wrongly_comes_back_as_no_change_of_theirs() {
+    let mut base = state(&["Party <A> pays:\n\n1. Januar\n\n1. Juli\n"]);
+    base.dialect = retract_word::Dialect::Second;
+    let file = clean(&base);
+    assert_eq!(Draft::read(&file).text(), "Party  pays:\n1. Januar\n2. Juli\n");
+    let reply = compare_text(&base, &open(&file).unwrap()).unwrap();
+    assert_eq!(reply.changes, []);
+    assert_eq!(Vec::from_iter(reply.not_applied.iter().map(|it| &it.text[..])), ["Party  pays:", "2. Juli"]);
 }

@@ -64,6 +64,12 @@ pub async fn send(
     context.receipt(&exported, exported.saved, |exported| {
         say!("Wrote a {} to {}", if exported.since.is_some() { "redline" } else { "clean copy" }, line(&name));
         to.inspect(|to| say!("This version is now `sent`, to {}.", line(to)));
+        if exported.stripped {
+            say!(
+                "The first file was not imported --from them, so this one lacks what its text does not show: the names of \
+                 its styles and bookmarks, the other choices of its lists, descriptions, tips and pictures' metadata."
+            );
+        }
     })
 }
 

@@ -63,3 +63,20 @@ async fn the_file_outlives_its_origin_a_wiped_disk_and_the_whole_cluster() {
     assert_eq!(export(&new, 2), file);
     succeed(retract().args(["verify", "--dir"]).arg(&new.peers[0].dir));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_cannot_be_written_is_not_sent() {
+    let cluster = Cluster::start(3).await;
+    // As a Mac spells a file's name.
+    pour(&cluster, "Gebu\u{308}hr.docx", "Pay.\n").await;
+    succeed(&mut command(&cluster, 0, "import Gebu\u{308}hr.docx"));
+    for (target, link) in [("gone/out.docx", "broken.docx"), ("/dev/full", "full.docx"), ("loop.docx", "loop.docx")] {
+        std::os::unix::fs::symlink(target, cluster.dir.path().join(link)).unwrap();
+    }
+    for file in ["broken.docx", "loop.docx", "full.docx --force", "out.docx/", &format!("{}.docx", "x".repeat(300))] {
+        assert_has(&fail(&mut command(&cluster, 0, &format!("export Gebühr {file} --to Acme")), 1), &["cannot write"]);
+        assert_has(&fail(&mut command(&cluster, 0, "print Gebühr --at sent"), 1), &["no version"]);
+    }
+    let said = succeed(&mut command(&cluster, 0, "export Gebühr broken.docx --force --to Acme"));
+    assert_has(&said, &["`sent`, to Acme", "names of its styles"]);
+}

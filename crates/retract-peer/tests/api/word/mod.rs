@@ -4,6 +4,7 @@
 #[path = "../../../../retract-word/tests/files/build.rs"]
 mod build;
 mod editing;
+mod names;
 mod replies;
 mod sending;
 

@@ -1,0 +1,45 @@
+// A dropped Word file goes back whole to the party that sent it, and its placeholders show as they go out.
+
+import { expect, test } from "vitest";
+import { World } from "./browser";
+import { drop, HIRE, openWord, partsOf, sentTo, withBody } from "./docx";
+import { inspect } from "./inspect";
+
+const world = World.forEachTest();
+
+const TEMPLATE = withBody(HIRE, (xml) =>
+  xml.replace(
+    "<w:sectPr/>",
+    `<w:p><w:bookmarkStart w:id="77" w:name="TheirTerms"/><w:r><w:rPr><w:highlight w:val="yellow"/></w:rPr><w:t>{terms}</w:t></w:r><w:bookmarkEnd w:id="77"/></w:p><w:sectPr/>`,
+  ),
+);
+const bodyOf = (file: Buffer) => partsOf(file)["word/document.xml"]!;
+
+test("only its sender gets a file back whole, and Send says so", async () => {
+  const { ana } = await openWord(world, { file: TEMPLATE, from: "Tern" });
+  expect(bodyOf(await sentTo(ana, "Tern"))).toContain("TheirTerms");
+  await ana.page.getByRole("dialog").waitFor({ state: "detached" });
+  expect(bodyOf(await sentTo(ana, "Gull"))).not.toContain("TheirTerms");
+  await ana.shows("did not come from them", ".notices");
+});
+
+test("nothing is imported until the question is answered", async () => {
+  const ana = await world.open("Ana", 0, {});
+  await ana.shows("No documents yet");
+  await drop(ana, "Hire.docx", HIRE);
+  await ana.shows("Who sent this?", "dialog");
+  await inspect(ana, "sender");
+  await ana.button("Cancel").click();
+  await ana.page.reload();
+  await ana.shows("No documents yet");
+});
+
+test("a placeholder is highlighted until it is filled, here and in the file", async () => {
+  const { ana } = await openWord(world, { file: TEMPLATE });
+  await ana.shows("{terms}", ".word-highlighted");
+  await ana.place("{terms}", "select");
+  await ana.type("Net 30");
+  await ana.saved();
+  await expect.poll(() => ana.page.locator(".word-highlighted").count()).toBe(0);
+  expect(bodyOf(await sentTo(ana, "Tern"))).not.toContain("w:highlight");
+});
