@@ -821,6 +821,10 @@ export interface Exported {
   saved: boolean;
   since: string | null;
   /**
+   * The first file did not come from `to`, so this one lacks what no view shows, such as the names of styles.
+   */
+  stripped?: boolean;
+  /**
    * The version that is in it.
    */
   version: string;
@@ -998,6 +1002,7 @@ export interface Format {
   at: number;
   bold: boolean;
   hidden: boolean;
+  highlighted?: boolean;
   italic: boolean;
   len: number;
   lowered?: boolean;

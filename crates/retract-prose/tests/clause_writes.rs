@@ -334,3 +334,11 @@ fn a_heading_that_was_joined_to_a_short_line_is_not_dropped_with_it() {
     let text = "## Fees\n\nThe Buyer pays in 30 days.## Liability\n\nLiability is capped.\n\n## Law\n\nOhio law.\n";
     assert!(rewritten(text, "Fees", "The Buyer pays in 60 days.").is_err());
 }
+
+#[test]
+fn a_page_of_numbered_steps_puts_no_clause_of_the_contract_in_doubt() {
+    let text = "1. Read it.\n\n2. Sign it.\n\nTERMS\n\n1. Fees\n\n1.1 Pay now.\n\nAdd tax to that.\n\n2. Law\n\nOurs.\n\n3. End\n";
+    let clauses = retract_prose::outline(text);
+    let fees = retract_prose::find_clause(&clauses, "Fees").unwrap();
+    assert_eq!((&fees.name[..], retract_prose::doubtful_parts(text, &clauses, fees)), ("1 #2", Vec::new()));
+}

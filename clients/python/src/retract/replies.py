@@ -543,6 +543,7 @@ class Exported:
     saved: bool
     after: str | None
     docx: str | None
+    stripped: bool
 
 
 @dataclass(frozen=True)
@@ -630,6 +631,7 @@ class Format:
     underline: bool
     hidden: bool
     struck: bool
+    highlighted: bool
     lowered: bool
     raised: bool
 

@@ -148,8 +148,14 @@ impl<'a, 'b> Builder<'a, 'b> {
             let gap = (0..=LONGEST_GAP).find(|gap| self.taken.contains_key(&(outer, style, place + 1 + gap)));
             let next = gap.map_or(Next::None, |gap| if gap == 0 { Next::Follows } else { Next::Missing });
             // Where a list starts again, the heading of its second parent may be lost.
-            let next = if clauses.len() > 1 { Next::Missing } else { next };
-            clauses.iter().for_each(|&index| self.clauses[index].next = next);
+            let sequels = self.taken.get(&(outer, style, place + 1)).filter(|_| outer.is_none());
+            for &index in clauses {
+                // That hides nothing in an outermost clause whose own sequel comes next, as after a page of numbered steps.
+                let end = self.clauses[index].span.bytes.end;
+                let below = self.clauses.partition_point(|it| it.span.bytes.start < end);
+                let is_clear = clauses.len() == 1 || sequels.is_some_and(|it| it.binary_search(&below).is_ok());
+                self.clauses[index].next = if is_clear { next } else { Next::Missing };
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! Names that differ only in how their letters are encoded, and the names of clauses within one request.
 
+use retract_peer::access::{Kind, new_claims};
+
 use super::*;
 
 const COMPOSED: &str = "Müller";
@@ -34,7 +36,9 @@ fn an_author_is_taken_back_and_shut_out_in_either_encoding_and_gains_nothing() {
     assert_eq!(list(&ada.get("/runs?author=M%C3%BCller")["runs"]).len(), 1);
     let sweep = ada.client.post("/v1/sweeps", json!({"author": COMPOSED, "dry_run": true})).ok();
     assert_eq!(list(&sweep["docs"]).len(), 1);
-    ada.of(cluster.agent(0, COMPOSED)).post("reverts", json!({"author": COMPOSED})).refused(403, "forbidden");
+    ada.of(cluster.claiming(0, &new_claims(COMPOSED, Kind::Agent)))
+        .post("reverts", json!({"author": COMPOSED}))
+        .refused(403, "forbidden");
     assert!(ada.post("reverts", json!({"author": COMPOSED})).code < 300);
     assert_eq!(ada.numbered(), NUMBERED);
 
