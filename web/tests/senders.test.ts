@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import { World } from "./browser";
-import { drop, HIRE, openWord, partsOf, sentTo, withBody } from "./docx";
+import { downloaded, drop, HIRE, openWord, partsOf, sentTo, withBody } from "./docx";
 import { inspect } from "./inspect";
 
 const world = World.forEachTest();
@@ -19,7 +19,12 @@ test("only its sender gets a file back whole, and Send says so", async () => {
   const { ana } = await openWord(world, { file: TEMPLATE, from: "Tern" });
   expect(bodyOf(await sentTo(ana, "Tern"))).toContain("TheirTerms");
   await ana.page.getByRole("dialog").waitFor({ state: "detached" });
-  expect(bodyOf(await sentTo(ana, "Gull"))).not.toContain("TheirTerms");
+  await ana.button("Send").click();
+  await ana.shows("Unless the first file came from them", "dialog");
+  await ana.shows("sent to Tern", "dialog select");
+  await ana.page.getByRole("combobox", { name: "Form" }).selectOption("");
+  await ana.page.getByRole("textbox", { name: /^To/ }).fill("Gull");
+  expect((await downloaded(ana))["word/document.xml"]).not.toContain("TheirTerms");
   await ana.shows("did not come from them", ".notices");
 });
 

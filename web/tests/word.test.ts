@@ -197,6 +197,7 @@ test("wordui-5: the reply to another contract is named as that", async () => {
     "Other.docx",
     withBody(HIRE, (xml) => xml.replace("crane", "barge")),
   );
+  await nameSender(ana);
   await ana.saved();
   await drop(ana, "Reply.docx", reply);
   await ana.shows("another document", "dialog");
@@ -211,6 +212,7 @@ test("wordui-9: a shared answer to a comment in an imported file goes out", asyn
   const theirs = await sentTo(ana, "Tern");
   await ana.goHome();
   await drop(ana, "Theirs.docx", theirs);
+  await nameSender(ana);
   await ana.page.locator(".commented").click();
   await ana.page.getByRole("textbox", { name: "Reply" }).click();
   await ana.type("It is usual.");
