@@ -266,6 +266,10 @@ export interface Changes {
    * How many there are without `skip` and `limit`.
    */
   total: number;
+  /**
+   * Without `until`: others' runs since then that are still open, and those whose sentence they go on with.
+   */
+  under_way?: Writer[];
   version: string;
 }
 /**
@@ -679,6 +683,10 @@ export interface EditReply {
    * else has changed.
    */
   kept?: string[];
+  /**
+   * For a restore: the runs under way that it left whole. It is then `adjusted`.
+   */
+  left?: Writer[];
   /**
    * The peer already held this write, so this request added nothing.
    */
@@ -1101,6 +1109,7 @@ export interface Passage {
    * Who last accepted it, while it is `accepted`.
    */
   accepted_by?: string | null;
+  accepted_part?: AcceptedPart;
   after: string;
   /**
    * The stretch of the present text that the passage occupies.
@@ -1149,6 +1158,17 @@ export interface Passage {
   /**
    * The stretch as the run left it.
    */
+  written: string;
+}
+/**
+ * What the accepted edits of an open passage did. That is what `spare_accepted` leaves of it.
+ */
+export interface AcceptedPart {
+  /**
+   * Who last accepted some of it.
+   */
+  by: string;
+  original: string;
   written: string;
 }
 /**
@@ -1271,11 +1291,19 @@ export interface Revert {
    * It changed nothing, since an earlier one had done the same.
    */
   redundant: boolean;
+  /**
+   * It restored a version.
+   */
+  restores?: boolean;
   revert: string;
   /**
    * The authors of those runs, each once.
    */
   run_authors: string[];
+  /**
+   * Who wrote those runs, each once, with one of their runs. This tells the other side from whoever brought their file in.
+   */
+  run_writers: Writer[];
   /**
    * The runs whose edits it names.
    */

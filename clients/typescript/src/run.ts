@@ -14,7 +14,7 @@ export type Edit =
   | { at: number; delete?: number; insert?: string }
   | { find: string; replace: string; clause?: string }
   | { text: string; clause?: string; read?: Extent }
-  | { restore: string }
+  | { restore: string; leave?: string[] }
   | { add_clause: { text: string } & Placement<string> }
   | { move: { at: number; len: number; to: number } }
   | ({ move: Named } & Placement);
@@ -70,9 +70,12 @@ export class Run {
     return this.edit([{ text, clause: clause?.name, read }], { base: seen.version, key: options.key });
   }
 
-  /** Replaces a text that was read by that of an earlier version, such as `name:Signed`. */
-  restore(seen: Doc, version: string, options: { key?: string } = {}): Promise<EditReply> {
-    return this.edit([{ restore: version }], { base: seen.version, key: options.key });
+  /**
+   * Replaces a text that was read by that of an earlier version, such as `name:Signed`. `leave` names the runs under way
+   * that stay whole. By default those do in which another person is typing.
+   */
+  restore(seen: Doc, version: string, options: { leave?: string[]; key?: string } = {}): Promise<EditReply> {
+    return this.edit([{ restore: version, leave: options.leave }], { base: seen.version, key: options.key });
   }
 
   /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. */

@@ -182,6 +182,9 @@ pub struct Changes {
     pub hunks: Vec<Hunk>,
     /// How many there are without `skip` and `limit`.
     pub total: u32,
+    /// Without `until`: others' runs since then that are still open, and those whose sentence they go on with.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub under_way: Vec<Writer>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -90,6 +90,11 @@ pub struct Rewrite {
 pub struct Restore {
     /// A version, `name:NAME` or `original`.
     pub restore: String,
+    /// Runs to leave whole, from a comparison's `under_way`. The others there are taken although their writers go on.
+    /// The default leaves those in which another person is typing.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub leave: Option<Vec<String>>,
 }
 
 /// A sibling of the clause that it goes either `before` or `after`.
@@ -194,6 +199,9 @@ pub struct EditReply {
     /// For a restore: the revert that it is, which has a report and an undo like any other.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revert: Option<String>,
+    /// For a restore: the runs under way that it left whole. It is then `adjusted`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub left: Vec<crate::Writer>,
 }
 
 /// Ctrl-Z or redo: takes back, or brings back, the caller's own changes `first` to `last`, which are in one run.

@@ -211,6 +211,13 @@ pub struct Revert {
     #[serde(default)]
     #[schema(required = true)]
     pub run_authors: Vec<String>,
+    /// Who wrote those runs, each once, with one of their runs. This tells the other side from whoever brought their file in.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub run_writers: Vec<crate::Writer>,
+    /// It restored a version.
+    #[serde(default, skip_serializing_if = "crate::common::is_default")]
+    pub restores: bool,
     /// It took edits back, as a revert and the undo of an undo do.
     #[serde(default)]
     #[schema(required = true)]

@@ -128,6 +128,10 @@ pub struct Passage {
     /// Who last accepted it, while it is `accepted`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_by: Option<String>,
+    /// Given if it is `open`, and some of its edits are accepted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub accepted_part: Option<AcceptedPart>,
     /// The parts of the present text in it that the run wrote.
     #[serde(default)]
     #[schema(required = true)]
@@ -143,6 +147,15 @@ pub struct Passage {
     /// If it is a move, the offset of its other end. The stretch is then the moved text, and may hold other passages.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_from: Option<u32>,
+}
+
+/// What the accepted edits of an open passage did. That is what `spare_accepted` leaves of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AcceptedPart {
+    /// Who last accepted some of it.
+    pub by: String,
+    pub original: String,
+    pub written: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

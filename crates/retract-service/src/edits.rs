@@ -247,6 +247,7 @@ pub async fn reply(handle: &Handle, outcome: Outcome, asked: Option<&Version>, w
     Reply::written(
         saved,
         EditReply {
+            left: Vec::new(),
             change: change.to_string(),
             run,
             version,

@@ -4,16 +4,16 @@ use retract_api::{
     Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, ReadClause, Search, Stretch, Writer,
 };
 use retract_prose::{Clause, ClauseError, Page};
-use retract_text::{Document, Hunk, Unit};
+use retract_text::{Document, Hunk, Restore, Unit};
 use rustc_hash::FxHashMap;
 
 use super::extract::{Name, Params, Reply, check_name, page_size};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::message::{IntoResponse, Response};
-use super::versions;
 use super::views::{self, Side, Text};
 use super::word::{Source, kind_of};
+use super::{restoring, versions};
 
 /// The present text with its outline.
 pub struct Outlined {
@@ -153,7 +153,12 @@ pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Resu
     };
     let is_far = until.is_some() || handle.is_far(&since).await?;
     let (unit, skip, limit) = (handle.unit, query.skip.unwrap_or(0) as usize, query.limit);
+    let caller = handle.caller.author().to_owned();
     let compare = move |document: &mut Document| {
+        let (version, base) = (since.clone(), document.version());
+        let restore = Restore { version, base, run: None, leave: Vec::new() };
+        let under_way = if until.is_none() { restoring::under_way(document, &restore, &caller)? } else { Vec::new() };
+        let under_way = Vec::from_iter(under_way.into_iter().map(|it| writer(document, it.run)));
         let until = until.unwrap_or_else(|| document.version());
         let mut all = document.differences(&since, &until)?;
         let (total, newer) = (all.len() as u32, is_far.then(|| document.text_at(&until)).transpose()?.map(Text::new));
@@ -167,7 +172,8 @@ pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Resu
         for (hunk, by) in hunks.iter_mut().zip(by.into_iter().skip(skip)) {
             hunk.by = by.into_iter().map(|run| writer(document, run)).collect();
         }
-        Ok(Reply::ok(Changes { since: since.to_string(), version: until.to_string(), hunks, total }).into_response())
+        Ok(Reply::ok(Changes { since: since.to_string(), version: until.to_string(), hunks, total, under_way })
+            .into_response())
     };
     if is_far { handle.on_copy(compare).await } else { handle.read(compare).await }
 }

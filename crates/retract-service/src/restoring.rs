@@ -1,24 +1,25 @@
 //! The edit `{restore}`, which is a revert of all that came between a version and the request's base.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retract_api::{Code, Edit, EditReply};
 use retract_sync::Node;
-use retract_text::{ChangeId, Document, Key, Restore, RunId, Version};
+use retract_text::{ChangeId, Document, Key, Restore, RunId, UnderWay, Version};
 
 use super::edits::{Outcome, reply};
 use super::extract::{Reply, parse_run};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::{reverts, rights, sweeps, taken_back, versions};
+use super::{reading, reverts, rights, sweeps, taken_back, versions};
 
 /// Someone who has typed nothing for so long is not in the middle of a word.
 const PAUSE: Duration = Duration::from_millis(1_000);
 
-/// The version that a request restores, if it does.
-pub fn version_named(edits: &[Edit]) -> Result<Option<&str>> {
+/// The restore that a request is, if it is one.
+pub fn version_named(edits: &[Edit]) -> Result<Option<&retract_api::Restore>> {
     match (edits, edits.iter().position(|edit| matches!(edit, Edit::Restore(_)))) {
-        ([Edit::Restore(only)], _) => Ok(Some(&only.restore)),
+        ([Edit::Restore(only)], _) => Ok(Some(only)),
         (_, None) => Ok(None),
         (_, Some(index)) => Err(not_alone().with(|error| error.edit = Some(index as u32))),
     }
@@ -31,38 +32,71 @@ pub fn not_alone() -> Failure {
 /// `key_for` gives the request's key from its edit, if it has one.
 pub async fn restore(
     handle: &Handle,
-    (named, base, run): (&str, Version, Option<RunId>),
+    (asked, base, run): (&retract_api::Restore, Version, Option<RunId>),
     key_for: Option<impl FnOnce(&[Edit]) -> Result<Option<Key>>>,
     wait: u64,
 ) -> Result<Reply<EditReply>> {
     handle.await_named((run, Some(&base)), wait).await?;
-    let version = versions::resolve_at(handle, named, &base, wait).await;
+    let version = versions::resolve_at(handle, &asked.restore, &base, wait).await;
     let version = version.map_err(|failure| failure.with(|error| error.edit = Some(0)))?;
     // A key stands for the version's text, whatever that is called. Stored keys of release e710879b do so too.
     let key = match key_for {
-        Some(key_for) => key_for(&[Edit::Restore(retract_api::Restore { restore: handle.text_at(&version).await? })])?,
+        Some(key_for) => {
+            let (restore, leave) = (handle.text_at(&version).await?, asked.leave.clone());
+            key_for(&[Edit::Restore(retract_api::Restore { restore, leave })])?
+        }
         None => None,
     };
+    let whole = Restore { version, base, run, leave: Vec::new() };
+    let [leave, decided] =
+        handle.read(|it| leaving(it, &whole, asked.leave.as_deref(), handle.caller.author())).await?;
+    let (restore, unasked) = (Restore { leave, ..whole.clone() }, Restore { leave: decided, ..whole });
     let outcome = match handle.earlier_copy(key, wait).await? {
         Some(first) => Outcome::repeat(first),
-        None => write(handle, &Restore { version, base, run }, key).await?,
+        None => write(handle, [&restore, &unasked], key).await?,
     };
     let Reply(status, receipt) = reply(handle, Outcome { is_copied: key.is_some(), ..outcome }, None, wait).await?;
     let revert = parse_run(&receipt.run)?;
     let run = run.unwrap_or(revert).to_string();
     let revert = handle.read(|document| Ok(document.is_step(revert).then(|| revert.to_string()))).await?;
-    Ok(Reply(status, EditReply { run, revert, ..receipt }))
+    let left = handle.read(|it| Ok(restore.leave.iter().map(|&run| reading::writer(it, run)).collect())).await?;
+    Ok(Reply(status, EditReply { run, revert, left, ..receipt }))
 }
 
-async fn write(handle: &Handle, restore: &Restore, key: Option<Key>) -> Result<Outcome> {
-    await_pause(handle, restore).await?;
+/// Others' work that a restore by `author` would cut short.
+pub fn under_way(document: &Document, restore: &Restore, author: &str) -> Result<Vec<UnderWay>> {
+    let mut all = document.under_way(restore)?;
+    all.retain(|it| document.signature(it.run).is_some_and(|by| by.author != author));
+    Ok(all)
+}
+
+/// The runs to leave, and all those about which that is a decision.
+fn leaving(document: &Document, whole: &Restore, asked: Option<&[String]>, author: &str) -> Result<[Vec<RunId>; 2]> {
+    let under_way = under_way(document, whole, author)?.into_iter();
+    let Some(asked) = asked else {
+        let typing = Vec::from_iter(under_way.filter(|it| it.is_typing).map(|it| it.run));
+        return Ok([typing.clone(), typing]);
+    };
+    let asked = asked.iter().map(|run| parse_run(run)).collect::<Result<BTreeSet<_>>>()?;
+    let mut leave = document.work_under(whole)?;
+    leave.retain(|&run| asked.contains(&run) && !document.is_step(run));
+    if leave.len() < asked.len() {
+        let message = "`leave` takes only runs that have edits between the version and `base`";
+        return Err(Failure::bad(message).with(|error| error.edit = Some(0)));
+    }
+    Ok([leave.clone(), under_way.map(|it| it.run).chain(leave).collect()])
+}
+
+/// `unasked` is the restore without the runs that have been decided on.
+async fn write(handle: &Handle, [restore, unasked]: [&Restore; 2], key: Option<Key>) -> Result<Outcome> {
+    await_pause(handle, unasked).await?;
     let (doc, writer) = (handle.doc, handle.caller.writer());
     let write = |node: &mut Node, now| {
         if let Some(first) = node.read(now, doc, |it| key.map_or(Ok(None), |key| it.written_with(key)))?? {
             return Ok(Outcome::repeat(first));
         }
         restore.run.map(|run| node.check_author(now, doc, &writer, run)).transpose()?;
-        let label = node.read(now, doc, |document| permitted(handle, document, restore))??;
+        let label = node.read(now, doc, |document| permitted(handle, document, [restore, unasked]))??;
         let signature = node.sign(now, &writer, &label);
         let change = node.write_revert(now, doc, |document| document.restore(restore, &signature, key))?;
         Ok(Outcome { repeated: false, ..Outcome::repeat(change) })
@@ -83,7 +117,7 @@ async fn await_pause(handle: &Handle, restore: &Restore) -> Result<()> {
 }
 
 /// Gives the revert's reason, which is its run's label.
-fn permitted(handle: &Handle, document: &Document, restore: &Restore) -> Result<String> {
+fn permitted(handle: &Handle, document: &Document, [restore, unasked]: [&Restore; 2]) -> Result<String> {
     restore
         .run
         .map(|run| document.check_open(run).map_err(|error| taken_back::explain(document, error)))
@@ -91,7 +125,7 @@ fn permitted(handle: &Handle, document: &Document, restore: &Restore) -> Result<
     if !rights::is_reviewer(&handle.caller) {
         rights::require_reverting(&handle.caller, document, &document.work_under(restore)?)?;
     }
-    if let Some(author) = document.writer_cut_short_by(restore)? {
+    if let Some(author) = document.writer_cut_short_by(unasked)? {
         let message = format!(
             "nothing was restored, because {author} has gone on writing from words that this would take back; \
              compare the versions again once they have finished"

@@ -155,7 +155,10 @@ pub fn signed(document: &Document, revert: RunId) -> Option<api::Signed> {
 
 pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
     let info = document.revert_info(revert).ok_or(retract_text::Error::UnknownRun(revert))?;
-    let authors = info.runs.iter().filter_map(|&run| Some(document.signature(run)?.author.clone()));
+    let mut writers = Vec::from_iter(info.runs.iter().map(|&run| super::reading::writer(document, run)));
+    writers.sort_by(|a, b| (&a.author, &a.outside, &a.run).cmp(&(&b.author, &b.outside, &b.run)));
+    writers.dedup_by(|a, b| (&a.author, &a.outside) == (&b.author, &b.outside));
+    let authors = writers.iter().map(|it| it.author.clone());
     Ok(api::Revert {
         revert: revert.to_string(),
         change: info.change.to_string(),
@@ -168,6 +171,8 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         lifts: listed_once(document, info.lifts).map(|step| step.to_string()).collect(),
         whole: info.whole,
         run_authors: std::collections::BTreeSet::from_iter(authors).into_iter().collect(),
+        run_writers: writers,
+        restores: document.is_restore(revert),
         takes_back: info.takes_back,
         redundant: info.redundant,
         undoes: info.undoes.map(|undone| document.listed_as(undone).to_string()),
@@ -387,6 +392,7 @@ impl Text {
             readings,
             moved_from,
             accepted_by,
+            accepted_part,
         } = passage;
         let (before, after) = context(at.chars as usize..(at + len).chars as usize, &|range| self.slice(range));
         let (clause, section) = clauses.map(|[inner, outer]| (inner, outer)).unzip();
@@ -417,6 +423,11 @@ impl Text {
                 None => api::Review::Open,
             },
             accepted_by,
+            accepted_part: accepted_part.map(|it| api::AcceptedPart {
+                by: it.by,
+                original: it.original,
+                written: it.written,
+            }),
             own,
             contested,
             readings,

@@ -74,6 +74,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod tracing;
+mod under_way;
 mod undo;
 mod versions;
 mod views;
@@ -96,5 +97,6 @@ pub use step_copies::{Heard, Retake};
 pub use stints::{Held, LAPSE, Lapse, Seen, Stint};
 pub use tally::Tally;
 pub use tracing::{Kinship, Trace, Traced};
+pub use under_way::UnderWay;
 pub use versions::Credited;
 pub use views::*;

@@ -19,15 +19,19 @@ pub struct Restore {
     pub version: Version,
     pub base: Version,
     pub run: Option<RunId>,
+    /// Runs whose edits stay as they are at `base`.
+    pub leave: Vec<RunId>,
 }
 
 /// What a restore takes back.
-struct Interval {
+pub(crate) struct Interval {
     parents: Lvs,
     /// Where the work that came after it begins.
-    ends: Cuts,
-    edits: Vec<Ops>,
+    pub ends: Cuts,
+    pub edits: Vec<Ops>,
     steps: Vec<Ops>,
+    /// It leaves some edits.
+    is_partial: bool,
 }
 
 impl History {
@@ -166,7 +170,7 @@ impl Document {
         Ok(later.filter(|&op| history.chain(op.chain).edits_text && !history.is_aside(op)).find(goes_on).map(author))
     }
 
-    fn interval(&self, Restore { version, base, .. }: &Restore) -> Result<Interval, Error> {
+    pub(crate) fn interval(&self, Restore { version, base, leave, .. }: &Restore) -> Result<Interval, Error> {
         let (history, mut parents) = (&self.history, self.history.find_version(base)?);
         parents.extend(history.find_version(version)?);
         parents.sort_unstable();
@@ -185,13 +189,15 @@ impl Document {
             let closes = matches!(history.effects(Op { chain: ops.chain, seq: ops.end - 1 }), [Effect::Close { .. }]);
             Ops { start: ops.start.max(1), end: ops.end - u32::from(closes), ..ops }
         };
-        Ok(Interval { edits: Ops::normalize(edits.into_iter().map(without_ends)).into_vec(), parents, ends, steps })
+        let all = Ops::normalize(edits.into_iter().map(without_ends)).into_vec();
+        let edits = history.leaving(all.clone(), leave, &ends)?;
+        Ok(Interval { is_partial: edits != all, edits, parents, ends, steps })
     }
 
     /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that. It names no
     /// whole run, since even a closed one may have edits that its base lacks. It names each run's opening too, which
     /// no span or passage does, so it shares no level with their reverts, and neither's undo lifts the other.
-    fn taking_back(&mut self, Interval { edits, steps, .. }: &Interval) -> Vec<Operation<'static>> {
+    fn taking_back(&mut self, Interval { edits, steps, is_partial, .. }: &Interval) -> Vec<Operation<'static>> {
         let history = &self.history;
         let steps = history.by_run(steps.clone(), false).into_iter().map(|step| Target::whole(step.run));
         let openings = edits.iter().map(|ops| Ops::from(history.opening(history.chain(ops.chain).run)));
@@ -209,7 +215,9 @@ impl Document {
         let (mut first, mut second) = (Operation::raising(&turned), Operation::raising(&found));
         first.effects.extend(found_in_part);
         second.effects.extend(releases);
-        second.effects.extend(self.vetoes_older_move(edits).then_some(Effect::Number(Link::Adjusted, 0)));
+        second
+            .effects
+            .extend((*is_partial || self.vetoes_older_move(edits)).then_some(Effect::Number(Link::Adjusted, 0)));
         [first].into_iter().chain(Some(second).filter(|it| !it.effects.is_empty())).collect()
     }
 

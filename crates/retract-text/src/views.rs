@@ -245,6 +245,16 @@ pub struct Passage {
     pub moved_from: Option<Size>,
     /// Who last accepted it, if all its edits are accepted and it is not taken back.
     pub accepted_by: Option<String>,
+    /// Given in a run's redline if only some of its edits are accepted.
+    pub accepted_part: Option<AcceptedPart>,
+}
+
+/// What the accepted edits of an open passage did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedPart {
+    pub by: String,
+    pub original: String,
+    pub written: String,
 }
 
 /// What would stand in the place of a passage's `present` under each choice.

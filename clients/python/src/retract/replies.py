@@ -215,6 +215,7 @@ class Changes:
     version: str
     hunks: list[Hunk]
     total: int
+    under_way: list[Writer]
 
 
 @dataclass(frozen=True)
@@ -474,6 +475,7 @@ class EditReply:
     adjusted: bool
     in_base: bool
     kept: list[str]
+    left: list[Writer]
     restyled: bool
     revert: str | None
     reverted_by: list[Signed]
@@ -692,6 +694,15 @@ class Responsible:
 
 
 @dataclass(frozen=True)
+class AcceptedPart:
+    """What the accepted edits of an open passage did. That is what `spare_accepted` leaves of it."""
+
+    by: str
+    original: str
+    written: str
+
+
+@dataclass(frozen=True)
 class Removal:
     author: str
     text: str
@@ -727,6 +738,7 @@ class Passage:
     own: list[Extent]
     contested: bool
     accepted_by: str | None
+    accepted_part: AcceptedPart | None
     moved_from: int | None
     readings: Readings | None
 
@@ -850,11 +862,13 @@ class Revert:
     runs: list[str]
     whole: bool
     run_authors: list[str]
+    run_writers: list[Writer]
     takes_back: bool
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
     lifts: list[str]
+    restores: bool
     settlement: Settlement | None
 
 
@@ -882,11 +896,13 @@ class Report:
     runs: list[str]
     whole: bool
     run_authors: list[str]
+    run_writers: list[Writer]
     takes_back: bool
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
     lifts: list[str]
+    restores: bool
     settlement: Settlement | None
     version: str
     kept: list[Kept]

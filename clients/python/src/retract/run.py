@@ -69,6 +69,7 @@ class Restore:
     """The whole text of an earlier version."""
 
     restore: str
+    leave: list[str] | None = None
 
 
 @dataclass(frozen=True)
@@ -86,6 +87,8 @@ Edit = Quote | Rewrite | Splice | Move | Relocate | Restore | AddClause
 def _form(edit: Edit) -> Json:
     if isinstance(edit, Move | AddClause):
         return {"move" if isinstance(edit, Move) else "add_clause": asdict(edit)}
+    if isinstance(edit, Restore) and edit.leave is None:
+        return {"restore": edit.restore}
     return asdict(edit)
 
 
@@ -128,9 +131,12 @@ class Run:
             edit = Rewrite(text, seen.clause.name, Extent(seen.clause.at, seen.clause.len))
         return self.edit([edit], base=seen.version, key=key)
 
-    def restore(self, seen: Doc, version: str, *, key: str | None = None) -> EditReply:
-        """Replaces a text that was read by that of an earlier version, such as `name:Signed`."""
-        return self.edit([Restore(version)], base=seen.version, key=key)
+    def restore(self, seen: Doc, version: str, *, leave: list[str] | None = None, key: str | None = None) -> EditReply:
+        """Replaces a text that was read by that of an earlier version, such as `name:Signed`.
+
+        `leave` names the runs under way that stay whole. By default those do in which another person is typing.
+        """
+        return self.edit([Restore(version, leave)], base=seen.version, key=key)
 
     def move(
         self,

@@ -82,6 +82,7 @@ impl View<'_> {
                 readings: None,
                 moved_from: Some(other_end),
                 accepted_by: None,
+                accepted_part: None,
             });
         }
         all.extend(passages.into_iter().map(|(passage, _)| passage));

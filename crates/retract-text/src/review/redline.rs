@@ -125,6 +125,7 @@ impl Survey<'_> {
             readings: None,
             moved_from: None,
             accepted_by: None,
+            accepted_part: None,
         }
     }
 

@@ -6,7 +6,7 @@ use crate::{Document, Error, Passage, RunId, Size};
 impl Document {
     /// [`Self::redline`] with the run's restores. Each of those costs two passes over the text.
     pub fn redline_with_restores(&mut self, run: RunId) -> Result<Vec<Passage>, Error> {
-        let mut passages = self.redline(run)?;
+        let mut passages = self.with_accepted_parts(run, self.redline(run)?)?;
         for restore in self.restores_of(run) {
             if let Some(passage) = self.restored_by(restore)? {
                 passages.insert(passages.partition_point(|it| it.at < passage.at), passage);
@@ -46,6 +46,7 @@ impl Document {
             readings: None,
             moved_from: None,
             accepted_by: self.acceptor_of_restore(change.run),
+            accepted_part: None,
         }))
     }
 }

@@ -91,3 +91,95 @@ fn a_passage_stays_accepted_if_an_unread_edit_beside_it_is_withdrawn() {
         assert_eq!(document.review_of(run), review);
     }
 }
+
+/// An agent's or a typist's edits at the end of `Pay 30`, as how many letters each erases and what it writes.
+type Stream<'a> = &'a [(usize, &'a str)];
+
+/// Ada accepts the first `read` edits, and a sweep spares what is accepted. Gives the run.
+fn accept_part(document: &mut Document, stream: Stream, read: usize) -> RunId {
+    let (run, mut previewed) = (document.start("bot"), document.version());
+    for (index, &(erased, text)) in stream.iter().enumerate() {
+        document.splice(run, document.text().chars().count() - erased, erased, text);
+        previewed = if index < read { document.version() } else { previewed };
+    }
+    let named = document.edits_to_accept(run, &previewed, None, true).unwrap();
+    document.accept((run, &named), true, &fresh("ada"), None).unwrap();
+    run
+}
+
+fn spare(document: &mut Document, run: RunId) -> RunId {
+    document.revert(&Selection::Unaccepted(vec![run]), &fresh("ada"), None).unwrap().id.run
+}
+
+#[test]
+fn an_acceptance_never_ends_within_a_word() {
+    let keys: Stream = &[(0, " "), (0, "d"), (0, "a"), (0, "t"), (1, ""), (0, "y"), (0, "s"), (0, "."), (0, " N")];
+    let retyping: Stream = &[(1, ""), (1, ""), (0, "4"), (0, "5")];
+    let cases: [(Stream, usize, &str); 17] = [
+        (&[(0, " and fees of $5"), (0, "00,000 per day")], 1, "Pay 30"),
+        (&[(0, " and fees"), (0, " of $5"), (0, "00,000 per day")], 2, "Pay 30 and fees"),
+        (&[(0, " and"), (0, " fe"), (0, "es of $5"), (0, "00")], 3, "Pay 30 and"),
+        (&[(0, " or"), (0, " $5"), (0, ","), (0, "000")], 2, "Pay 30 or"),
+        (&[(0, " or"), (0, " $5"), (0, " million")], 2, "Pay 30 or"),
+        (&[(0, " or"), (0, " non"), (0, "-stop")], 2, "Pay 30 or"),
+        (&[(0, " or $5"), (0, " per day")], 1, "Pay 30 or $5"),
+        (&[(0, " or $5"), (0, ".")], 1, "Pay 30 or $5"),
+        (&[(0, " or 60"), (2, "90")], 1, "Pay 30 or 60"),
+        (&[(0, " or 60"), (1, "5")], 1, "Pay 30 or 60"),
+        (keys, 3, "Pay 30 "),
+        (keys, 4, "Pay 30 "),
+        (keys, 5, "Pay 30 "),
+        (keys, 7, "Pay 30 days"),
+        (retyping, 1, "Pay 30"),
+        (retyping, 3, "Pay 30"),
+        (&[(1, ""), (0, "5")], 1, "Pay 30"),
+    ];
+    for (stream, read, spared) in cases {
+        let mut document = created("Pay 30");
+        let (run, whole) = (accept_part(&mut document, stream, read), document.text());
+        assert_eq!(document.review_of(run), Review::Open);
+        let first = spare(&mut document, run);
+        assert_eq!(document.text(), spared, "{read} of {stream:?}");
+        spare(&mut document, run);
+        document.bring_back(first);
+        assert!([&whole[..], spared].contains(&&document.text()[..]), "{read} of {stream:?}: {}", document.text());
+    }
+}
+
+#[test]
+fn a_redline_shows_as_accepted_only_what_was() {
+    let mut document = created("Pay 30");
+    let run = accept_part(&mut document, &[(0, " and fees"), (0, " of $5"), (0, "00,000 per day")], 2);
+    let [open] = &document.redline_with_restores(run).unwrap()[..] else { panic!() };
+    let part = open.accepted_part.as_ref().unwrap();
+    assert_eq!((&open.accepted_by, &part.by[..], part.written.trim()), (&None, "ada", "and fees"));
+    spare(&mut document, run);
+    let passages = document.redline_with_restores(run).unwrap();
+    let shown = Vec::from_iter(passages.iter().map(|it| (it.written.trim(), it.accepted_by.as_deref(), it.reverted)));
+    assert_eq!(shown, [("and fees", Some("ada"), false), ("of $500,000 per day", None, true)]);
+}
+
+#[test]
+fn an_ending_that_is_added_later_leaves_a_word_accepted_that_was_read_whole() {
+    let mut document = created("Pay");
+    let run = accept_part(&mut document, &[(0, " "), (0, "a"), (0, " "), (0, "b")], 4);
+    document.splice(run, 5, 0, "ll");
+    spare(&mut document, run);
+    assert_eq!(document.text(), "Pay a b");
+}
+
+#[test]
+fn a_move_stays_accepted_if_a_cut_beside_it_is_pasted() {
+    const LINES: [&str; 4] =
+        ["The fees are due now.\n", "The term is one year.\n", "The law is English.\n", "The end.\n"];
+    let mut document = created(&LINES.concat());
+    let (run, [first, second, third, _]) = (document.start("bot"), LINES.map(str::len));
+    document.splice(run, 0, first, "");
+    document.splice(run, second + third, 0, LINES[0]);
+    document.splice(run, second, third, "");
+    let named = document.edits_to_accept(run, &document.version(), None, true).unwrap();
+    document.accept((run, &named), true, &fresh("ada"), None).unwrap();
+    document.splice(run, document.text().len(), 0, LINES[2]);
+    spare(&mut document, run);
+    assert!(document.text().find(LINES[1]) < document.text().find(LINES[0]), "{}", document.text());
+}

@@ -29,6 +29,7 @@ mod rules;
 mod spans;
 mod splices;
 mod twins;
+mod under_way;
 mod work;
 
 use std::cell::Cell;

@@ -306,7 +306,8 @@ impl World {
             for _ in 0..2 {
                 let version = versions[self.rng.usize(..versions.len())].clone();
                 let (before, then) = (document.text(), document.text_at(&version).unwrap());
-                let (restore, mut twin) = (Restore { version, base: document.version(), run: None }, document.clone());
+                let (restore, mut twin) =
+                    (Restore { version, base: document.version(), run: None, leave: Vec::new() }, document.clone());
                 let written = document.history.chars;
                 let change = document.restore(&restore, &self.sign(), None).unwrap().id;
                 if document.is_adjusted(&change) {
@@ -439,7 +440,9 @@ fn a_restore_reverses_an_edit_that_raced_a_move_by_copy_and_delete() {
     let (version, text) = (here.version(), here.text());
     there.splice(lawyer, 60, 2, "45");
     here.pull(&there);
-    let written = here.restore(&Restore { version, base: here.version(), run: None }, &signed("ada", 1), None).unwrap();
+    let written = here
+        .restore(&Restore { version, base: here.version(), run: None, leave: Vec::new() }, &signed("ada", 1), None)
+        .unwrap();
     assert!(here.text() == text || here.is_adjusted(&written.id), "the reply says so");
     assert_eq!(here.text(), text, "a restore gives the version's text");
 }

@@ -97,7 +97,8 @@ fn a_past_level_is_found_without_reading_what_each_restore_wrote_about_all_befor
     for _ in 0..100 {
         let run = document.start("agent");
         document.splice(run, 5, 0, " Taxes.");
-        let restore = crate::Restore { version: version.clone(), base: document.version(), run: None };
+        let restore =
+            crate::Restore { version: version.clone(), base: document.version(), run: None, leave: Vec::new() };
         document.restore(&restore, &super::replica::fresh("reviewer"), None).unwrap();
         first = first.or(Some(run));
     }

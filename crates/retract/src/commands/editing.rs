@@ -98,7 +98,7 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
 
 /// A restore takes no `time:`, so this names that version.
 async fn without_time(doc: &Doc, mut edit: api::Edit) -> retract_client::Result<api::Edit> {
-    if let api::Edit::Restore(api::Restore { restore }) = &mut edit
+    if let api::Edit::Restore(api::Restore { restore, .. }) = &mut edit
         && restore.starts_with("time:")
     {
         *restore = doc.read_with(&api::ReadDoc { view: None, at: Some(restore.clone()), brief: true }).await?.version;
@@ -132,11 +132,14 @@ pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, ed
     }
     let passages = doc.after(&edited.version).redline(&edited.run).await.map(|redline| redline.passages);
     context.receipt(&edited, edited.saved, |edited| {
-        if !edited.changed {
+        if !edited.changed && edited.left.is_empty() {
             return say!("Nothing changed: {needless}.");
         }
         passages.unwrap_or_default().iter().for_each(|passage| say!("  {}", render::passage(passage)));
-        if edited.adjusted {
+        for by in &edited.left {
+            say!("Left run {}, in which {} is still typing.", short(&by.run), render::author(&by.author, by.kind));
+        }
+        if edited.adjusted && edited.left.is_empty() {
             say!("Others had just changed this text, and it has their changes in it.");
         }
         match &edited.revert {

@@ -141,6 +141,10 @@ pub(super) fn passage(passage: &api::Passage) {
     };
     let id = paint(FAINT, handle(&passage.id));
     say!("  {id}  {}{review}", render::passage(passage));
+    if let Some(part) = &passage.accepted_part {
+        let words = if part.written.is_empty() { format!("deleting {}", part.original) } else { part.written.clone() };
+        say!("          {} {}", paint(GOOD, format_args!("{} accepted only:", brief(&part.by, 40))), line(&words));
+    }
     if passage.moved_from.is_some() && passage.original.trim() != passage.written.trim() {
         say!("          {} {}", paint(NOTICE, "was:"), brief(passage.original.trim(), 120));
     }

@@ -85,12 +85,16 @@ pub struct Rollback {
     /// A version, name:NAME, time:2027-01-04T09:30:00Z or original
     #[arg(value_name = "VERSION")]
     to: String,
+    /// Also take back what others are still typing
+    #[arg(long)]
+    all: bool,
 }
 
 impl Action for Rollback {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let label = format!("Restore {:.200}", self.to.strip_prefix("name:").unwrap_or(&self.to));
-        editing::write_in_run(context, &doc, label, api::Edit::Restore(api::Restore { restore: self.to })).await
+        let edit = api::Restore { restore: self.to, leave: self.all.then(Vec::new) };
+        editing::write_in_run(context, &doc, label, api::Edit::Restore(edit)).await
     }
 }

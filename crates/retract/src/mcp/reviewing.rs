@@ -139,6 +139,7 @@ pub(super) fn passage(passage: &api::Passage) -> Value {
         "contested": passage.contested.then_some(true),
         "reverted": passage.reverted.then_some(true),
         "accepted_by": passage.accepted_by,
+        "accepted_part": passage.accepted_part.as_ref().map(|it| json!({ "by": it.by, "written": clipped(&it.written) })),
     })
 }
 

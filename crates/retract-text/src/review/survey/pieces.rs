@@ -128,6 +128,7 @@ impl Survey<'_> {
                 readings,
                 moved_from,
                 accepted_by: None,
+                accepted_part: None,
             },
         ))
     }

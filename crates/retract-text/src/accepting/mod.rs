@@ -3,7 +3,10 @@
 //! An acceptance, or the lifting of one, is a write of the attribute `accepted/RUN` that names some edits as a passage
 //! does. An edit is accepted if it has been, and every lifting of it has been seen by a later acceptance. That holds
 //! only for the edit as it was read: an acceptance names none that was out of effect, and it ends for a passage once the
-//! author has withdrawn or brought back a part of that.
+//! author has withdrawn or brought back a part of that. Nor does it end within a word.
+
+mod parts;
+mod seams;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -202,7 +205,9 @@ impl Document {
                 without(&without(&out, &self.view().held_by_others(self.find_edit_run(run).ok()?)), &switched);
             Some(without(&without(named, &without(&out, &read_so)), &altered))
         };
-        Accepted { edits: without(&Ops::normalize(writes.iter().filter_map(as_read).flatten()), &lifted), writes }
+        let edits = without(&Ops::normalize(writes.iter().filter_map(as_read).flatten()), &lifted);
+        let edits = self.find_edit_run(run).map_or_else(|_| Vec::new(), |run| self.view().in_whole_words(run, edits));
+        Accepted { edits, writes }
     }
 
     /// The edits that an acceptance knew, and that their author has withdrawn or brought back unseen by it.
@@ -229,7 +234,11 @@ impl Document {
         let ends = |slots: Slots| [view.point_before(slots.first()), view.point_after(slots.last())];
         let all = self.history.work_of(edits).concat().into_iter().flat_map(ends);
         let ends = BTreeSet::from_iter(all.map(|point| view.offset_of(point).chars));
-        let is_around = |it: &&Passage| ends.range(it.at.chars..=(it.at + it.len).chars).next().is_some();
+        let is_around = |it: &&Passage| {
+            let [start, end] = [it.at, it.at + it.len].map(|it| it.chars);
+            // What only touches moved text is no part of the move.
+            ends.range(start..=end).any(|at| it.moved_from.is_none() || ![start, end].contains(at))
+        };
         Ok(self.history.passage_edits(passages.iter().filter(is_around).map(|it| &it.id))?.into_vec())
     }
 
@@ -268,9 +277,9 @@ impl Document {
             let run = self.history.run(target.run).id;
             let (accepted, selected) = (self.accepted(run), Ops::normalize(self.history.target_ops(&target)));
             if overlap(&selected, &accepted.edits) {
-                let mut passages = self.redline(run)?;
+                let mut passages = self.with_accepted_parts(run, self.redline(run)?)?;
                 passages.retain(|it| {
-                    it.accepted_by.is_some()
+                    (it.accepted_by.is_some() || it.accepted_part.is_some())
                         && self.history.passage_edits([&it.id]).is_ok_and(|edits| overlap(&edits, &selected))
                 });
                 found.push(passages);

@@ -1,0 +1,98 @@
+//! Where accepted edits end and their run went on.
+//!
+//! A reader may see a run between two keys, or two tokens of a stream. If the run then finishes that word, the half that
+//! was read is nothing that anyone wrote or wanted. So the acceptance ends where the word began.
+
+use std::collections::BTreeSet;
+
+use retract_prose::{VALUE_CONTEXT, joins};
+
+use super::each;
+use crate::checkout::{OpSet, Standing, View};
+use crate::local::{Op, Ops, RunIx, Slot, Slots, Target};
+use crate::review::without;
+
+struct Seams<'a> {
+    view: View<'a>,
+    /// What the run has deleted, and not brought back.
+    erased: OpSet,
+}
+
+impl View<'_> {
+    /// Some accepted edits of a run, without those that hold the start of a word which its other edits finish.
+    pub(super) fn in_whole_words(self, run: RunIx, accepted: Vec<Ops>) -> Vec<Ops> {
+        let (history, all) = (self.history, Ops::normalize(self.edits_in(&Target::whole(run))));
+        let others = without(&all, &accepted);
+        if accepted.is_empty() || others.is_empty() {
+            return accepted;
+        }
+        let withdrawn = self.that_stand(&all, |standing| standing == Standing::Withdrawn);
+        let [_, erased] = history.work_of(&without(&all, &withdrawn));
+        let seams = Seams { view: self, erased: OpSet::of_slots(erased) };
+        let (read, mut halves) = (OpSet::new(history, accepted.iter().copied()), BTreeSet::new());
+        let others = without(&others, &withdrawn).into_iter().flat_map(each);
+        let mut later = Vec::from_iter(others.filter(|&op| !history.is_aside(op)));
+        while let Some(edit) = later.pop() {
+            // A reviewer who has taken back just one of the two has seen where that leaves the word.
+            let shares_fate = |&op: &Op| read.holds(op) && self.standing(op) == self.standing(edit);
+            let begun = seams.begun_before(edit, halves.contains(&edit), &read);
+            later.extend(begun.into_iter().filter(shares_fate).filter(|&op| halves.insert(op)));
+        }
+        without(&accepted, &Ops::normalize(halves.into_iter().map(|op| history.whole_edits(op.into()))))
+    }
+}
+
+impl Seams<'_> {
+    /// The edits that an edit carries on within a word. One that `is_half` itself also takes the deletion that made room for it.
+    fn begun_before(&self, edit: Op, is_half: bool, read: &OpSet) -> Vec<Op> {
+        let (history, mut begun) = (self.view.history, Vec::new());
+        let [written, deleted] = history.work_of(&[edit.into()]);
+        let mut is_in_word = false;
+        if let Some(first) = written.first().map(|it| it.first()).filter(|&slot| !self.erased.wrote(slot)) {
+            let shown = self.before(first).filter(|&slot| !self.erased.wrote(slot));
+            let before = Vec::from_iter(shown.take(VALUE_CONTEXT));
+            let spell = |slots: &mut dyn Iterator<Item = Slot>| Vec::from_iter(slots.map(|slot| history.char(slot)));
+            let after = (first.n..history.chain(first.chain).next_char()).map(|n| Slot { n, ..first });
+            is_in_word = joins(&spell(&mut before.iter().rev().copied()), &spell(&mut after.take(VALUE_CONTEXT)));
+            // A change within what one edit wrote is a correction of a word that was whole.
+            let ends_edit = |&slot: &Slot| history.written(history.writer(slot).into()).last() == slot;
+            if let Some(&left) = before.first().filter(|left| is_in_word && ends_edit(left)) {
+                // So is one before words that were read, unless those are a slip that has been erased.
+                let slips = self.read_after(left, read).take_while(|&slot| self.erased.wrote(slot));
+                let slips = Vec::from_iter(slips);
+                if is_half || self.read_after(left, read).nth(slips.len()).is_none() {
+                    begun.extend([left].into_iter().chain(slips).map(|slot| history.writer(slot)));
+                }
+            }
+        }
+        let earlier =
+            std::iter::successors(history.prev(edit), |&op| history.prev(op)).find(|&op| !history.is_aside(op));
+        let Some(earlier) = earlier.filter(|&op| read.holds(op) && history.written(op.into()).is_empty()) else {
+            return begun;
+        };
+        let [_, gone] = history.work_of(&[earlier.into()]);
+        let ends = |slots: &[Slots]| Some([slots.first()?.first(), slots.last()?.last()]);
+        let (Some(gone), Some(own)) = (ends(&gone), ends(&deleted).or(ends(&written))) else { return begun };
+        let meets = |[_, last]: [Slot; 2], [first, _]: [Slot; 2]| {
+            let [end, start] = [self.view.point_after(last), self.view.point_before(first)];
+            let parts_word = !deleted.is_empty() && joins(&[history.char(last)], &[history.char(first)]);
+            self.view.offset_of(end) == self.view.offset_of(start) && (is_half || is_in_word || parts_word)
+        };
+        begun.extend((meets(own, gone) || meets(gone, own)).then_some(earlier));
+        begun
+    }
+
+    /// The accepted characters that were written in a row after a slot.
+    fn read_after(&self, slot: Slot, read: &OpSet) -> impl Iterator<Item = Slot> {
+        let history = self.view.history;
+        let next = (slot.n + 1..history.chain(slot.chain).next_char()).map(move |n| Slot { n, ..slot });
+        next.take_while(move |&it| history.is_row(Slot { n: it.n - 1, ..it }, it) && read.holds(history.writer(it)))
+    }
+
+    /// The characters after which a slot was written, the nearest first.
+    fn before(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let history = self.view.history;
+        let left = move |slot: &Slot| history.chain(slot.chain).origins(slot.chain, slot.n).left;
+        std::iter::successors(left(&slot), left)
+    }
+}
