@@ -9,10 +9,14 @@ The 10 s start when the tab is saved and in touch again, and a document that was
 
 **Cost.** That socket stays for 10 s after a restyling, or until a partition heals.
 
-**Test.** `web/tests/racing.test.ts`, and `known.test.ts` for the first row below.
+**Test.** `web/tests/racing.test.ts`, and `retract-text/src/tests/restyling.rs`.
+
+**With both browsers closed** only peers are there. That was thought to need a replicated rule that reads Markdown. It needs only a repair, as for raced lines (`rules/raced_marks.rs`): a server that holds two
+concurrent edits which each wrote just a pair of marks hides the first of each two if they are the same, or the later pair if they cross. A tab that sees the race picks the same characters. The repair
+needs both edits, so the revert of either leaves the other's style. It reads the text of each raced stretch of operations once more.
 
 | What is left | Why |
 | --- | --- |
-| Both browsers are closed, or have lost the text in a crash, before the two edits meet | Only peers are there, and they merge characters. A fix would be a replicated rule that reads Markdown, under a new format level. It was not tried. A later reader's tab cannot mend it, since it would also undo a deliberate `__`. |
+| With both browsers closed, one removes a style while the other extends it | A lone mark shows, and a key deletes it. |
 | An agent deletes one mark of a pair | The API promises an agent exactly the text that it wrote, and a stream writes the second mark later. The lone mark shows, and a key deletes it. |
 | Bold and italics overlap within one word | Markdown's marks must nest. HTML could say it, but is never interpreted. The word keeps its letters. |

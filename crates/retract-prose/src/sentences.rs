@@ -153,7 +153,7 @@ fn is_wide_stop(c: char) -> bool {
 }
 
 pub(crate) fn is_closer(c: char) -> bool {
-    matches!(c, '"' | '\'' | '”' | '’' | '»' | ')' | ']' | '*' | '_') || is_wide_closer(c)
+    matches!(c, '"' | '\'' | '”' | '’' | '»' | ')' | ']' | '*' | '_' | '~') || is_wide_closer(c)
 }
 
 #[inline]

@@ -29,6 +29,7 @@ mod parts;
 mod paste;
 mod pasting;
 mod place;
+mod raced_marks;
 mod races;
 mod replacement;
 mod rivals;

@@ -3,7 +3,8 @@
 //! A hop writes the word that is being typed again, and whoever deleted its letters meanwhile deletes the new ones too.
 //! A revert or a Ctrl-Z that holds a cut also holds a paste's deletion of that cut's scraps, by a *tie*.
 //! Edits that have joined two paragraphs between them get a repair, which `review/repairs/raced_lines.rs` works out.
-//! So do words that a revert has formed with a change that raced it, in `raced_words.rs`.
+//! So do words that a revert has formed with a change that raced it, in `raced_words.rs`, and two restylings
+//! of the same words, in `raced_marks.rs`.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,8 @@ pub(crate) struct Reconciling {
     scraps_due: BTreeSet<RunIx>,
     /// And these characters, before which an operation may have joined two paragraphs.
     joints: Vec<(Op, Slot)>,
+    /// And these operations, which may have restyled the same words as another.
+    marks: Vec<Op>,
 }
 
 impl Reconciling {
@@ -133,6 +136,8 @@ impl Document {
                 self.history.reconciling.raced_hops.extend(raced);
                 let (last, joints) = (Op { seq: ops.end - 1, ..first }, self.view().joints_near(ops));
                 self.history.reconciling.joints.extend(joints.into_iter().map(|slot| (last, slot)));
+                let marks = self.view().writing_marks(ops);
+                self.history.reconciling.marks.extend(marks);
             }
             if has_raced || self.history.is_of_reviewer(first) {
                 let runs = self.runs_with_scraps(ops);
@@ -201,6 +206,20 @@ impl Document {
             .or_else(|| self.tie_scraps())
             .or_else(|| self.part_raced_lines())
             .or_else(|| self.mend_raced_words())
+            .or_else(|| self.mend_raced_marks())
+    }
+
+    fn mend_raced_marks(&mut self) -> Option<Written> {
+        while let Some(op) = self.history.reconciling.marks.pop() {
+            let Some((edits, repair)) = self.view().raced_marks(op) else { continue };
+            if let Some(written) =
+                self.write_apart(edits[1], &[repair], edits.map(|it| self.history.change_at(it)).into())
+            {
+                self.history.reconciling.marks.push(op);
+                return Some(written);
+            }
+        }
+        None
     }
 
     /// What it has no time for stays marked `merged`.

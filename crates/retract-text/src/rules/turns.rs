@@ -134,7 +134,16 @@ pub(super) fn ends_passed(sight: Sight, at: u32, text: &str) -> String {
     if text.chars().all(is_line_end) {
         ends.truncate((1..ends.len()).find(|&passed| is_emptied(sight, at + passed as u32)).unwrap_or(ends.len()));
     }
-    (at..).zip(ends).take_while(|&(at, _)| !leads(sight, at)).map(|(_, end)| end).collect()
+    let passed = (at..).zip(ends).take_while(|&(at, _)| !leads(sight, at) && !awaits_words(sight, at));
+    passed.map(|(_, end)| end).collect()
+}
+
+/// Whether the line end at an offset is a colleague's Enter, and their last key. Whoever passed it would type on their line.
+fn awaits_words(sight: Sight, at: u32) -> bool {
+    let history = sight.view.history;
+    let key = history.writer(sight.view.slot_at(at).0);
+    let is_enter = || history.written(key.into()).each().all(|slot| is_line_end(history.char(slot)));
+    !sight.is_own(key.chain) && sight.is_last_edit(key) && is_enter()
 }
 
 /// Whether the line end at an offset came with the text after it, or moves without the text before it.
