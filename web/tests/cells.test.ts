@@ -43,6 +43,15 @@ test.for(["\n", "\r\n"])("no key or paste parts a table, with %j for line ends",
     ["Setup | 100 | 500", "select", "Delete", `${SETUP}\n`, ""],
     ["Setup | 100 | 500", "select", "Control+x Control+v", "", ""],
     ["900 |\n", "after", "Backspace Backspace Backspace", "900 |\n", "9 |"],
+    ["100", "after", "Enter A Tab B", SETUP, `${SETUP}\n| A | B |  |`],
+    ["100", "after", "Shift+Enter Enter A", SETUP, `${SETUP}\n|  |  |  |\n| A |  |  |`],
+    ["Help", "after", "Home Enter A", SETUP, `${SETUP}\n| A |  |  |`],
+    ["900", "after", "Enter A", "900 |", "900 |\n| A |  |  |"],
+    ["900", "after", "Tab A", "900 |", "900 |\n| A |  |  |"],
+    ["900", "after", "Enter Enter A", "900 |", "900 |\n\nA"],
+    ["Item", "after", "Home Enter", "| Item", "\n| Item"],
+    ["100", "select", "Enter A", SETUP, "| Setup |  | 500 |\n| A |  |  |"],
+    ["Setup | 100 | 500", "select", "A B", SETUP, "| AB |  |  |"],
     ["100", "after", "", SETUP, `${SETUP}\n| Oil | 1 | 2 |\n| Gas | 3 | 4 |`],
   ] as const) {
     await ana.place("End");
@@ -54,4 +63,56 @@ test.for(["\n", "\r\n"])("no key or paste parts a table, with %j for line ends",
     expect.soft(await ana.text(), keys).toBe(ended(TEXT.replace(old, fresh)));
   }
   await world.agreeOn(await ana.text(), doc, [ana]);
+});
+
+const [OIL, GAS, RULE] = ["| Oil | 1 | 2 |", "| Gas | 3 | 4 |", "| --- | --- | --- |"];
+const PASTES = [
+  [`${OIL}\n${GAS}`, ""],
+  [`${OIL}\n${RULE}\n${GAS}\n`, ""],
+  [`\n${OIL}\n\n${GAS}\n\n`, ""],
+  [`|  |  |  |\n|-|-|-|\n${OIL}\n${GAS}`, ""],
+  ["Oil\t1\t2\nGas\t3\t4\n", SHEET],
+] as const;
+
+test.for(["\n", "\r\n"])(
+  "pasted rows join a table wherever in it they are put, with %j for line ends",
+  async (lineEnd) => {
+    const ended = (text: string) => text.replaceAll("\n", lineEnd);
+    const doc = await world.cluster.author("Ines").create("Hire", ended(TEXT));
+    const [[ana], ben] = await Promise.all([
+      world.openAfar("Ana", { roundTripMs: 200 }, { doc }),
+      world.open("Ben", 1, { doc }),
+    ]);
+    const rows = `${OIL}\n${GAS}`;
+    for (const [quote, how, key, old, fresh] of [
+      ["100", "after", "", SETUP, `${SETUP}\n${rows}`],
+      ["Setup", "after", "Home", SETUP, `${rows}\n${SETUP}`],
+      ["Fee", "after", "", SETUP, `${rows}\n${SETUP}`],
+      ["Item", "after", "Home", SETUP, `${rows}\n${SETUP}`],
+      ["100", "after", "Enter", SETUP, `${SETUP}\n${rows}`],
+      ["Setup | 100 | 500", "select", "", SETUP, rows],
+      ["900", "after", "", "900 |", `900 |\n${rows}`],
+    ] as const)
+      for (const [plain, html] of PASTES) {
+        await ana.place("End");
+        await ana.press("Control+a");
+        await ana.paste(TEXT);
+        await ana.place(quote, how);
+        if (key) await ana.press(key);
+        await ana.paste(plain, html);
+        expect.soft(await ana.text(), `${plain} at ${quote} ${key}`).toBe(ended(TEXT.replace(old, fresh)));
+      }
+    await world.agreeOn(await ana.text(), doc, [ana, ben]);
+  },
+);
+
+test("words that are pasted with a table stay in the one that they are put in, and one above it stays apart", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", `Top.\n\n${TEXT}`);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.place("100");
+  await ana.paste(`Fuels:\n\n${OIL}\n${RULE}\n${GAS}\n\nAll net.`);
+  await ana.place("Top.\n");
+  await ana.paste(`${OIL}\n${RULE}\n${GAS}`);
+  const joined = TEXT.replace(SETUP, `$&\n| Fuels: |  |  |\n${OIL}\n${GAS}\n| All net. |  |  |`);
+  await world.agreeOn(`Top.\n${OIL}\n${RULE}\n${GAS}\n\n${joined}`, doc, [ana]);
 });

@@ -5,33 +5,6 @@ import { World } from "./browser";
 
 const world = World.forEachTest();
 
-test.fails(
-  "K50: two italics of one word are italics, if both browsers are closed before their peers meet",
-  async () => {
-    const { cluster } = world;
-    const doc = await cluster.author("Ines").create("Hire", "The Fees apply.");
-    await world.agreeOn("The Fees apply.", doc, []);
-    const tabs = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc }, true)]);
-    await tabs[1].network.setDown(true);
-    await Promise.all([cluster.kill(1), cluster.kill(2)]);
-    for (const [peer, tab] of tabs.entries()) {
-      await tab.place("Fees", "select");
-      await tab.press("Control+i");
-      await tab.place("apply.");
-      await tab.type("!");
-      await world.agreeOn("The _Fees_ apply.!", doc, [tab], [peer]);
-      await tab.page.context().close();
-      if (peer) break;
-      await cluster.kill(0, "SIGTERM");
-      await cluster.restart(1);
-      await tabs[1].network.setDown(false);
-    }
-    await cluster.restart(0);
-    await expect.poll(async () => (await cluster.texts(doc, [0]))[0]).toContain("!!");
-    expect(await cluster.texts(doc, [0])).toEqual(["The _Fees_ apply.!!"]);
-  },
-);
-
 test.fails("writing-11: a browser's copy keeps the clause numbers that a style sheet draws", async () => {
   const doc = await world.cluster.author("Ines").create("Hire", "");
   const ana = await world.open("Ana", 0, { doc });

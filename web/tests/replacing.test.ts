@@ -86,3 +86,11 @@ test("a pattern has its groups and line ends, and leaves an address", async () =
   const text = "Pay 30 days; see www.x.org/30.";
   expect(await replaced(text, "(3)0|; ", "$$$10$&\\n", true)).toBe("Pay $3030\n days$0; \nsee www.x.org/30.");
 });
+
+test("an acronym is not the word that is spelt like it", async () => {
+  const text = "Pay us in the US, UK or EU.\n\nTELL US NOW.\n\n| US |";
+  expect(await replaced(text, "us", "the Company")).toBe(
+    "Pay the Company in the US, UK or EU.\n\nTELL THE COMPANY NOW.\n\n| US |",
+  );
+  expect(await replaced("Ask the CEO.", "ceo", "director")).toBe("Ask the director.");
+});

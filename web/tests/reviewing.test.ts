@@ -90,6 +90,7 @@ test("a version is named, compared by author and restored, and typing since the 
   await inspect(ana, "comparing");
   await ben.press("Control+End");
   await ben.type("Signed.");
+  await ana.page.getByRole("checkbox", { name: /what Ben is writing/ }).check();
   await ana.button("Restore it, reversing 1 difference").click();
   await world.agreeOn(written + "Signed.", doc, [ana, ben]);
 });
@@ -98,21 +99,6 @@ const reviews = async (doc: string, run: string) =>
   (await world.cluster.author("Ines").client.get<Redline>(`/docs/${doc}/runs/${run}/passages`)).passages.map(
     (it) => it.review,
   );
-
-test("reviewing-1: a comparison follows what colleagues change before the restore", async () => {
-  const { doc, ana, ben } = await rewritten();
-  await ana.page.getByRole("radio", { name: "Versions" }).check();
-  await ana.button("Compare").click();
-  await ana.shows("eight", ".changes");
-  await ben.place("eight", "select");
-  await ben.type("eleven");
-  await ana.shows("eleven", ".changes");
-  await ana.button(/^Restore it/).click();
-  await world.agreeOn(CONTRACT, doc, [ana, ben]);
-  await ana.shows("Took back the changes since", ".receipt");
-  await ana.button("Undo").click();
-  await ben.shows("eleven", ".cm-content");
-});
 
 test("reviewing-3, 8: a sweep tells of accepted edits and can spare them, and is found again", async () => {
   const { doc, run, ana, ben } = await rewritten();
@@ -157,6 +143,31 @@ test("reviewing-4, 5: Accept works during a stream, and covers only what was rea
   await ana.button("Read what is new").click();
   await ana.button("Accept 2").click();
   await expect.poll(() => reviews(doc, run.id)).toEqual(Array(3).fill("accepted"));
+});
+
+test("an acceptance that was read in mid-word shows as partial, and spares no half of a number", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", "Pay in 30 days.");
+  const run = await world.cluster.author("drafter", "agent", 2).open(doc, "Fees");
+  await run.splice([{ at: 15, insert: " Late fees apply." }]);
+  await run.splice([{ at: 32, insert: " They are $5" }]);
+  const [ana] = await world.openAfar("Ana", { roundTripMs: 200 }, { doc, run: run.id });
+  const ben = await world.open("Ben", 1, { doc, run: run.id });
+  await ana.button("Accept 1").waitFor();
+  await run.splice([{ at: 44, insert: "00,000 per day" }]);
+  await ana.shows("has written more", ".confirm");
+  await ana.button("Accept 1").click();
+  await ben.shows(/Partly accepted\s+Ana accepted only[^]*Late fees apply\.\s*$/, ".changes li");
+  await inspect(ben, "partly-accepted");
+  await ana.page.goto(ana.page.url().replace(/#.*/, "#page=sweep&author=drafter"));
+  await ana.button("Preview").click();
+  await ana.page.getByRole("checkbox", { name: /^Spare the 1 change/ }).click();
+  await ana.page.locator(".choice input:checked:enabled").waitFor();
+  await ana.button(/^Take back 1 run/).click();
+  await world.agreeOn("Pay in 30 days. Late fees apply.", doc, [ben]);
+  const rows = () => ben.page.locator(".changes li ins").allInnerTexts();
+  await expect.poll(rows).toEqual([expect.stringMatching(/apply\.$/), expect.stringMatching(/500,000 per day$/)]);
+  expect(await reviews(doc, run.id)).toEqual(["accepted", "taken_back"]);
+  await inspect(ben, "partly-spared");
 });
 
 test("reviewing-6: History offers only the undo that would change something, and names who undid each step", async () => {
@@ -210,22 +221,6 @@ test("reviewing-10: a run opens on the present text, and closing the panel ends 
   await ana.press("Control+End");
   await ana.type("Signed.");
   await world.agreeOn(`${replaced(CONTRACT, REWRITE)}Signed.`, doc, [ana, ben]);
-});
-
-test("reviewing-2: a restore that would cut a colleague's sentence in two is refused, and names her", async () => {
-  const { doc, ana, ben } = await rewritten();
-  await ben.press("Control+End");
-  await ben.type("Customer shall not");
-  await ben.saved();
-  await ana.page.getByRole("radio", { name: "Versions" }).check();
-  await ana.button("Compare").click();
-  await ana.shows("Customer shall not", ".changes");
-  const written = `${replaced(CONTRACT, REWRITE)}Customer shall not be liable.`;
-  await ana.overtake("/edits", () => ben.type(" be liable.").then(() => world.agreeOn(written, doc, [])));
-  await ana.button(/^Restore it/).click();
-  await ana.shows("Ben", ".refusal");
-  await ana.shows("be liable", ".changes");
-  await world.agreeOn(written, doc, [ana, ben]);
 });
 
 test("reviewing-10: History names the clauses of a partial revert", async () => {

@@ -51,7 +51,7 @@ export class Script {
       heard: nothing,
       moved: nothing,
       store: (stored) => (this.slowDisk ? this.slowDisk.push(stored) : stored()),
-      losing: (...own) => this.kept.push(own),
+      losing: ({ text, version }) => this.kept.push([text, version]),
       unknown: nothing,
       shutOut: nothing,
     });
@@ -67,10 +67,12 @@ export class Script {
     return this;
   }
 
-  welcome(text: string, version: string, peer = "first"): this {
+  /** `away` are the machines that the peer has not heard. */
+  welcome(text: string, version: string, peer = "first", away: string[] = []): this {
+    const replicas = away.map((machine) => ({ peer: machine, machine, url: "", in_touch: false }));
     this.versions.set(version, (this.present = this.versions.get(version) ?? slotsOf(text)));
     return this.hear({
-      welcome: { text, version, patches: [], title: "", authors: null, replicas: [], peer, read_only: false },
+      welcome: { text, version, patches: [], title: "", authors: null, replicas, peer, read_only: false },
     });
   }
 

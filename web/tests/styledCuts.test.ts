@@ -39,9 +39,19 @@ test("the last sentence of an italic passage, with its space", async () => {
   expect(await afterRevert(text, ` ${SENTENCE.trim()}`, "The buyer pays.")).toContain("pays. _It lasts for one year._");
 });
 
-test.fails("clients3-3: the last sentence of an italic passage, without its space", async () => {
+test("clients3-3: the last sentence of an italic passage, without its space", async () => {
   const text = TEXT.replace("Term. It lasts for one year.", "_$&_");
   expect(await afterRevert(text, SENTENCE.trim(), "It pays soon.\n")).toContain("one year");
+});
+
+test.for(["_", "**", "~~"])("each sentence between marks %s, with or without its space", async (mark) => {
+  const own = SENTENCE.trim();
+  for (const passage of ["Term. It lasts for one year.", "It lasts for one year. It then renews."])
+    for (const cut of [own, passage.startsWith("Term") ? ` ${own}` : `${own} `]) {
+      const text = await afterRevert(TEXT.replace(passage, `${mark}$&${mark}`), cut, "It pays soon.\n");
+      expect.soft(text, `${cut} of ${passage}`).toContain(`${mark}It lasts for one year.${mark}`);
+      expect.soft(text).not.toContain("decades");
+    }
 });
 
 test("such a paste is one step of Ctrl-Z and of redo", async () => {

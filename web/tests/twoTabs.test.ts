@@ -34,7 +34,7 @@ test.for([0, 1, 60])("the second tab has typed %i keys before", async (keys) => 
   expect(await afterRevert(".".repeat(keys))).toContain("one year");
 });
 
-test.fails("clients3-14: the second tab pastes before it has the cut", async () => {
+test("clients3-14: the second tab pastes before it has the cut", async () => {
   const { cluster } = world;
   const doc = await cluster.author("Ines").create("Hire", TEXT);
   const run = await cluster.author("Bot", "agent").rewrite(doc, "Term", [["one year", "ten decades"]]);

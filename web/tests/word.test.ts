@@ -166,11 +166,17 @@ test("a redline goes out without an internal comment, and their silent edit come
   await ana.button("Bring it back").click();
   const ours = text.replace("30", "60").replace("both", "both parties");
   await world.agreeOn(ours.replace("900", "700"), doc, [ana, ben]);
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await ana.page.locator(".card", { hasText: "Sent to Tern Ltd" }).getByText("Compare").click();
+  await ana.shows(/700[^]*Tern Ltd \(outside\)/, ".changes");
+  expect(await ana.page.locator(".changes").innerText()).not.toContain("Ana");
   await ben.button(/^Tern Ltd Outside.*did not show these/).click();
   await ben.button("Take back 1 change").waitFor();
   await inspect(ben, "their-run");
   await ben.button("Take back 1 change").click();
   await world.agreeOn(ours, doc, [ana, ben]);
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  await ana.shows("Ben took back a run by Tern Ltd (outside)", ".review");
 });
 
 test("wordui-4: the preview of a reply has every change, whole", async () => {

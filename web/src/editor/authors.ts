@@ -7,6 +7,7 @@ import type { Authorship, Writer } from "../api/types";
 import type { LiveDocument } from "../sync/document";
 import { hueOf } from "../ui/format";
 import { Refresher } from "../ui/refresher";
+import { creditOf } from "../word/authors";
 import { Marks, markSet } from "./marks";
 
 const colours = new Marks();
@@ -23,7 +24,7 @@ const chip = StateField.define<Tooltip | null>({
 
 function stretchesOf({ stretches, writers }: Authorship): DecorationSet {
   const marks = writers.map((writer) =>
-    Decoration.mark({ class: `by-author ${hueOf(writer.author)}`, attributes: { title: writer.author }, writer }),
+    Decoration.mark({ class: `by-author ${hueOf(creditOf(writer))}`, attributes: { title: creditOf(writer) }, writer }),
   );
   let at = 0;
   return markSet(stretches.filter(({ len }) => len).map(({ len, writer }) => marks[writer]!.range(at, (at += len))));
@@ -73,7 +74,7 @@ export class Authors {
   private colour(): Promise<boolean> {
     return this.read((stretches, writers) => {
       if (this.coloured.value) colours.set(this.view, stretches);
-      this.legend.value = [...new Set(writers.map((writer) => writer.author))];
+      this.legend.value = [...new Set(writers.map(creditOf))];
     });
   }
 

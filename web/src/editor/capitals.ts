@@ -24,13 +24,14 @@ const SMALL_WORD = /(?<=^|[\s("“])\p{Ll}+(?=[.,;:)"”]*(?:\s|$))/gu;
 const isUpper = (text: string) => /\p{Lu}.*\p{Lu}/su.test(text) && !/\p{Ll}/u.test(text);
 const startsUpper = (text: string) => /^\P{L}*\p{Lu}/u.test(text);
 
+function isTerm(word: string): boolean {
+  const forms = [word, word.replace(/s$/, ""), word.replace(/(?<=[sx])es$/, ""), word.replace(/ies$/, "y")];
+  return forms.some((it) => TERMS.has(it));
+}
+
 /** Whether each word is one that has a form in small letters, as a known term or in this text. */
 function isCommon(words: string, text: () => string): boolean {
   if (/\p{L}\p{Lu}|\p{L}[.@/]\p{L}/u.test(words)) return false;
-  const isTerm = (word: string) =>
-    [word, word.replace(/s$/, ""), word.replace(/(?<=[sx])es$/, ""), word.replace(/ies$/, "y")].some((it) =>
-      TERMS.has(it),
-    );
   const unknown = (words.match(WORD) ?? []).filter((word) => startsUpper(word) && !isTerm(word.toLowerCase()));
   const small = new Set(unknown.length ? text().match(SMALL_WORD) : []);
   return unknown.every((word) => small.has(word.toLowerCase()));
@@ -43,10 +44,21 @@ export interface Match {
   after: string;
 }
 
+function wordsBeside({ before, after }: Match): string[] {
+  return [before.match(WORD)?.at(-1), after.match(WORD)?.[0]].filter((word) => word !== undefined);
+}
+
 /** A passage in capitals, such as a disclaimer or a title, and not an acronym in a sentence. */
-function isConspicuous({ before, after }: Match): boolean {
-  const beside = [before.match(WORD)?.at(-1), after.match(WORD)?.[0]].filter((word) => word !== undefined);
+function isConspicuous(match: Match): boolean {
+  const beside = wordsBeside(match);
   return beside.some(isUpper) || !/\p{Ll}/u.test(beside.join());
+}
+
+/** A short word in capitals that is no known term, outside a passage in capitals. `US` is then not `us`. */
+export function isAcronym(match: Match): boolean {
+  const beside = wordsBeside(match);
+  const isAmidCapitals = beside.length > 0 && !/\p{Ll}/u.test(beside.join());
+  return /^\p{Lu}{2,4}$/u.test(match.found) && !isTerm(match.found.toLowerCase()) && !isAmidCapitals;
 }
 
 /** Gives `words` capitals that differ from their own as those of a match do from `typed`. `text` is the document's. */
@@ -56,6 +68,7 @@ export function casing(typed: string, words: string, text: () => string): (match
   const isName = !isCommon(words, text);
   return (match) => {
     const { found } = match;
+    if (isAcronym(match)) return words;
     if (isUpper(found)) return !isName || isConspicuous(match) ? words.toUpperCase() : words;
     if (startsUpper(found) === startsUpper(typed)) return words;
     if (startsUpper(found))

@@ -86,7 +86,7 @@ export function foundIn(text: Text, changes: ChangeSet, { before, after }: Lost)
 /** A selection of whole paragraphs takes in what a colleague adds at its end. A cut would otherwise tear their sentence. */
 function grown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelection | undefined {
   const { from, to, anchor, empty } = selection.main;
-  const isEnd = /^\r?$/.test(doc.sliceString(to, doc.lineAt(to).to)) && to > doc.lineAt(to).from;
+  const isEnd = isLineEnd(doc, to) && to > doc.lineAt(to).from;
   if (empty || !isEnd || !/^\uFEFF?$/.test(doc.sliceString(doc.lineAt(from).from, from))) return undefined;
   const [start, end] = [changes.mapPos(from, 1), changes.mapPos(to, -1)];
   const added = /^[^\r\n]*/.exec(changes.apply(doc).sliceString(end, changes.mapPos(to, 1)))![0].length;
@@ -94,7 +94,12 @@ function grown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelec
   return anchor === from ? EditorSelection.single(start, end + added) : EditorSelection.single(end + added, start);
 }
 
-/** A colleague's word arrives key by key. Left behind the first of those, the caret would end up inside that word. */
+const isLineEnd = (doc: Text, at: number) => /^\r?$/.test(doc.sliceString(at, doc.lineAt(at).to));
+
+/**
+ * A colleague's word arrives key by key. Left behind the first of those, the caret would end up inside that word, and one that
+ * was put at the end of a line inside their sentence.
+ */
 function trailing(state: EditorState, changes: ChangeSet): { selection?: EditorSelection; trails?: Caret["trails"] } {
   const { from, to, empty } = state.selection.main;
   const caret = state.field(carriedCaret);
@@ -105,7 +110,9 @@ function trailing(state: EditorState, changes: ChangeSet): { selection?: EditorS
     if (first < to && first <= from && !(last === to ? /\n/ : /\s/).test(taken))
       trails ??= !empty && first === from && last === to ? "around" : "behind";
     const endsWord = empty && !caret.typed && !taken && /[\p{L}\p{N}]/u.test(state.sliceDoc(Math.max(0, to - 1), to));
+    const waitsAtEnd = empty && !caret.typed && !taken && isLineEnd(state.doc, to);
     if (trails) end = start + words.length;
+    else if (waitsAtEnd) end = start + words.replace(/\r$/, "").length;
     else if (endsWord) end = start + /^[\p{L}\p{N}]*/u.exec(words)![0].length;
     // A selection takes in one word, or the user's next key could delete all that the colleague goes on to write.
     if (trails && /\s/.test(words)) trails = "behind";
@@ -116,8 +123,10 @@ function trailing(state: EditorState, changes: ChangeSet): { selection?: EditorS
 }
 
 /** A colleague's Enter at the end of the line above arrives at the start of this one. A caret there stays with its line. */
-function pushedDown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelection | undefined {
-  const { head, empty } = selection.main;
+function pushedDown(state: EditorState, changes: ChangeSet): EditorSelection | undefined {
+  const [{ doc }, { head, empty }] = [state, state.selection.main];
+  // A last line that the user has just begun has no end yet. That Enter was pressed on it, and the next line is the colleague's.
+  if (state.field(carriedCaret).typed && head === doc.length) return undefined;
   let pushed: EditorSelection | undefined;
   if (!empty || head === 0 || doc.lineAt(head).from < head) return undefined;
   changes.iterChanges((from, to, _start, end, inserted) => {

@@ -16,9 +16,9 @@ import { count } from "../ui/format";
 import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
 import { isInAddress, isWholeAt, isWrapped, markAround, readerPattern } from "./reading";
-import { casing } from "./capitals";
+import { casing, isAcronym } from "./capitals";
 import { UNDER_HEADINGS } from "./markup/tables";
-import { editsFor, editsForPattern } from "./replacing";
+import { editsFor, editsForPattern, matchAt } from "./replacing";
 
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
@@ -190,6 +190,7 @@ export class FindPanel implements Panel {
   }
 
   private recount(): void {
+    if (this.words.value && !getSearchQuery(this.view.state).valid) return this.say("That is not a valid pattern");
     this.say(this.words.value && count(this.matches().length, "match", "matches"));
   }
 
@@ -221,16 +222,33 @@ export class FindPanel implements Panel {
   private replaceAll(): void {
     if (this.view.state.readOnly) return;
     this.isTyping = false;
+    if (!getSearchQuery(this.view.state).valid) return this.recount();
     const matches = this.matches();
     const before = this.view.state.doc;
     const free = matches.filter(({ from, to }) => {
       const line = before.lineAt(from);
       return from === to || !isInAddress(line.text, { from: from - line.from, to: to - line.from });
     });
-    const left = this.replace(free);
-    const replaced = count(this.view.state.doc === before ? 0 : free.length - left, "match", "matches");
+    const meant = this.withoutAcronyms(free);
+    const left = this.replace(meant);
+    const replaced = count(this.view.state.doc === before ? 0 : meant.length - left, "match", "matches");
     const leftIn = (where: string, many: number) => (many ? `, and left ${many} in ${where}` : "");
-    this.say(`Replaced ${replaced}${leftIn("references", left)}${leftIn("addresses", matches.length - free.length)}`);
+    const rest = [
+      leftIn("references", left),
+      leftIn("addresses", matches.length - free.length),
+      leftIn("capitals, which may be abbreviations", free.length - meant.length),
+    ];
+    this.say(`Replaced ${replaced}${rest.join("")}`);
+  }
+
+  /** Whoever types a word in small letters, which the text has too, does not mean the acronym that is spelt like it. */
+  private withoutAcronyms(places: Found[]): Found[] {
+    const { state } = this.view;
+    const words = places.filter((place) => !isAcronym(matchAt(state, place)));
+    const isWord =
+      /\p{Ll}/u.test(this.words.value) && words.some(({ from, to }) => /\p{Ll}/u.test(state.sliceDoc(from, to)));
+    const isRecasing = this.words.value.toLowerCase() === this.replacement.value.toLowerCase();
+    return isWord && !isRecasing && !this.pattern.checked ? words : places;
   }
 
   private press(event: KeyboardEvent): void {

@@ -127,6 +127,14 @@ export function editsForPattern(
   return MARKS.test(match[0] + insert) ? [withoutSameEnds(match[0], whole)] : wordByWord(tokensIn(state, whole), whole);
 }
 
+export function matchAt(state: EditorState, { from, to }: Stretch): Match {
+  return {
+    before: state.sliceDoc(Math.max(state.doc.lineAt(from).from, from - REACH), from),
+    found: state.sliceDoc(from, to),
+    after: state.sliceDoc(to, Math.min(state.doc.lineAt(to).to, to + REACH)),
+  };
+}
+
 /** Nothing if the match has to stay. `typed` is what found it, and `cased` gives its new words. */
 export function editsFor(
   state: EditorState,
@@ -140,11 +148,7 @@ export function editsFor(
   );
   const [from, to] = [match.from + lead.length, match.to - tail.length];
   const [found, old] = [state.sliceDoc(from, to), tokensIn(state, { from, to })];
-  let words = cased({
-    before: state.sliceDoc(Math.max(state.doc.lineAt(from).from, from - REACH), from),
-    found: old.map(({ insert }) => insert).join(""),
-    after: state.sliceDoc(to, Math.min(state.doc.lineAt(to).to, to + REACH)),
-  });
+  let words = cased({ ...matchAt(state, { from, to }), found: old.map(({ insert }) => insert).join("") });
   if (lead) words = words.trimStart();
   if (tail) words = words.trimEnd();
   const whole = { from, to, insert: replacementFor(found, typed, words) };

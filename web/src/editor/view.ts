@@ -22,6 +22,7 @@ import { copying, pasting } from "../word/clipboard";
 import { editing } from "../word/editing";
 import { inline } from "../word/inline";
 import { known } from "../word/paragraphs";
+import { awaitedPaste, awaitedWords } from "./awaitedPaste";
 import { bookmarked } from "./bookmark";
 import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
@@ -34,6 +35,7 @@ import { formatKeys } from "./markup/format";
 import { besideCaret } from "./markup/pairing";
 import { places } from "./markup/places";
 import { MEND } from "./markup/racing";
+import { rowKeys } from "./markup/tableRows";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
 import { richPaste } from "./paste";
@@ -178,15 +180,16 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
     ...bookmarked(doc.id, text),
     extensions: [
       keymap.of([
+        ...(doc.isMarkdown ? [...formatKeys, ...tableKeys, ...rowKeys] : []),
         { key: "Enter", run: newLine, shift: doc.isWord ? undefined : newLine },
         // The stock command takes two spaces at once from the start of a line.
         { key: "Backspace", run: deleteCharBackwardStrict, shift: deleteCharBackwardStrict },
-        ...(doc.isMarkdown ? [...formatKeys, ...tableKeys] : []),
       ]),
       lastTyped,
       awaitingUndo,
       carriedCaret,
       pasteBack,
+      doc.isWord ? [] : awaitedPaste(doc, (text, view) => awaitedWords(doc, text, view)),
       doc.isWord
         ? [withinLimits, editing, pasting(doc)]
         : doc.isMarkdown

@@ -152,12 +152,14 @@ function Withdrawn({ withdrawals }: { withdrawals: Withdrawals }) {
 
 const BEHIND =
   "The cluster is behind this browser: it lacks changes that it once had, as after a restore from a backup. Your version is kept here until you sign out. If a machine that has them returns, they come back by themselves.";
+const SET_ASIDE =
+  "The cluster is behind this browser: your latest edits were typed in text that it lacked, so they were not sent. Your version has them, and is kept here until you sign out.";
 
 function Behind({ doc, view, name, own }: { doc: LiveDocument; view?: EditorView; name: string; own: OwnVersion }) {
   const dialog = useSignal<"put back" | "discard" | undefined>(undefined);
   const [drop, close] = [() => doc.dropVersion(name), () => (dialog.value = undefined)];
   return (
-    <Banner text={BEHIND}>
+    <Banner text={own.hasTyping ? SET_ASIDE : BEHIND}>
       {view && !doc.readOnly.value && !doc.obstacle.value && (
         <button onClick={() => (dialog.value = "put back")}>Put my version back…</button>
       )}
@@ -203,9 +205,9 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
           text={`Retract on ${doc.safety.machine.value} is too old for the cluster. Your edits are kept there, and sync once it is upgraded.`}
         />
       )}
-      {doc.ahead.versions.value.map(([name, own]) => (
-        <Behind key={name} {...{ doc, view, name, own }} />
-      ))}
+      {/* While edits wait, the page still shows this browser's version. */}
+      {!(view && obstacle?.lacking) &&
+        doc.ahead.versions.value.map(([name, own]) => <Behind key={name} {...{ doc, view, name, own }} />)}
       {doc.storageFailed.value && (
         <Banner text="This browser cannot store your unsaved edits, so they may not survive a reload. Keep this tab open.">
           <Download doc={doc} />

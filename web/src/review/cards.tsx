@@ -1,7 +1,7 @@
 // The pieces of the review panel: a run, a change, a spot.
 
 import type { ComponentChildren } from "preact";
-import type { Passage, Run } from "../api/types";
+import type { AcceptedPart, Passage, Run } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
 import { count, shorten, when } from "../ui/format";
 import { Avatar } from "../ui/parts";
@@ -98,6 +98,20 @@ export function Change({ passage, bare }: { passage: Passage; bare?: boolean }) 
   return (
     <span class="difference">
       <span class="badge good">Moved</span> <span class="run-moved">{quoted(passage.present, 120)}</span>
+    </span>
+  );
+}
+
+/** Who has accepted all or some of it. */
+export function acceptorOf({ accepted_by, accepted_part }: Passage): string | undefined {
+  return accepted_by ?? accepted_part?.by;
+}
+
+export function AcceptedOnly({ by, original, written }: AcceptedPart) {
+  return (
+    <span class="what">
+      <span class="badge amber">Partly accepted</span> {by} accepted only{" "}
+      <Difference before="" after="" removed={original} inserted={written} most={Infinity} />
     </span>
   );
 }

@@ -25,6 +25,7 @@ import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 import { nameOf } from "../word/authors";
 import { Actions, factsOf } from "./actions";
+import { acceptorOf } from "./cards";
 import { Choices, type Contested } from "./choices";
 import { Places } from "./places";
 import { Reading } from "./reading";
@@ -256,7 +257,7 @@ export class Review {
         accepted,
       });
       if (accepted && reply.review === "open" && this.study.value?.run.last !== run.last)
-        notify(`Accepted as you read it. What ${nameOf(run)} has written since stays open.`);
+        notify(`What ${nameOf(run)} has written since stays open, with any word that was unfinished when you read it.`);
       warnIfUnsaved(reply);
       if (!passages && reply.review === "accepted" && this.selected.value === run.run) this.select(undefined);
       else this.studying.poke(true);
@@ -292,7 +293,7 @@ export class Review {
         // More of an open run may yet arrive and go, so no count of it is final.
         const counted = run.open && !body.passages ? {} : { whose };
         const acceptors = passages.flatMap(
-          ({ id, accepted_by }) => ((body.passages?.includes(id) ?? true) && accepted_by) || [],
+          (passage) => ((body.passages?.includes(passage.id) ?? true) && acceptorOf(passage)) || [],
         );
         this.actions.receipts.issue(
           { subject, ...counted, reverting: true, passages, outrun, acceptors },

@@ -8,7 +8,8 @@ import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { count, list, when } from "../ui/format";
 import { Act, Icon, Switch } from "../ui/parts";
-import { Change, RunSummary, SpotCard } from "./cards";
+import { creditOf } from "../word/authors";
+import { AcceptedOnly, acceptorOf, Change, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
 import { ContestedList } from "./contested";
 import { MODES, type Review, type Study } from "./review";
@@ -79,7 +80,7 @@ function Changes({
     lapsed([row]),
   ];
   const standing = group.passages.filter((passage) => !passage.reverted);
-  const accepted = standing.filter(({ accepted_by }) => accepted_by).length;
+  const accepted = standing.filter(acceptorOf).length;
   const withAccepted = accepted ? `, with ${accepted} accepted` : "";
   const toggle = (row: Row) => {
     const { aimedAt } = review.reading;
@@ -113,6 +114,7 @@ function Changes({
           <li key={passage.key} class={passage.reverted ? "row reverted" : "row"}>
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
               {unread.has(passage.id) && <span class="badge blue">New</span>} <Change passage={passage} />
+              {passage.accepted_part && <AcceptedOnly {...passage.accepted_part} />}
             </button>
             {!passage.reverted &&
               (editable ? (
@@ -178,7 +180,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const { run, holder } = study;
   if (holder) {
     const others = new Set(holder.runs).size - 1;
-    const subject = others || !holder.whole ? subjectOf(holder) : `the run by ${run.author}`;
+    const subject = others || !holder.whole ? subjectOf(holder) : `the run by ${creditOf(run)}`;
     return (
       <div class="confirm">
         <p>
@@ -203,7 +205,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
     if (first) review.goTo(first.at);
     review.reading.readOn(study);
   };
-  const acceptors = study.passages.flatMap((passage) => passage.accepted_by ?? []);
+  const acceptors = study.passages.flatMap((passage) => acceptorOf(passage) ?? []);
   const submit = (event: Event) => {
     event.preventDefault();
     review.takeBack({ run: run.run });
@@ -283,13 +285,15 @@ function Details({ space, run }: { space: Workspace; run: Run }) {
       <summary>More about this run</summary>
       <div class="stack">
         {last && (
-          <button class="link" onClick={() => space.showPast(last, `as ${run.author} left it`)}>
+          <button class="link" onClick={() => space.showPast(last, `as ${creditOf(run)} left it`)}>
             Show the document as this run left it
           </button>
         )}
-        <a href={href({ page: "sweep", author: run.author, since: String(run.started_ms) })}>
-          Take back {run.author} in all documents…
-        </a>
+        {!run.outside && (
+          <a href={href({ page: "sweep", author: run.author, since: String(run.started_ms) })}>
+            Take back {run.author} in all documents…
+          </a>
+        )}
         <p class="muted">
           Run <code>{run.run}</code>
         </p>

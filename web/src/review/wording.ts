@@ -2,6 +2,7 @@
 
 import type { Choice, Outvoted, Passage, Revert, Settlement } from "../api/types";
 import { count, list } from "../ui/format";
+import { creditOf } from "../word/authors";
 import type { Receipt, Settling, Taking } from "./receipts";
 import { cited } from "./spots";
 
@@ -19,7 +20,8 @@ const SETTLED: Record<Settlement, string> = {
 };
 
 export function subjectOf(revert: Revert): string {
-  const authors = list(revert.run_authors);
+  const authors = list(revert.run_writers?.map(creditOf) ?? revert.run_authors);
+  if (revert.restores) return `the changes since a version${authors && `, by ${authors}`}`;
   const what = !revert.whole ? "part of a run" : revert.runs.length === 1 ? "a run" : count(revert.runs.length, "run");
   const runs = authors ? `${what} by ${authors}` : what;
   if (!revert.lifts?.length) return runs;

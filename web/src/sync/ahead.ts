@@ -15,6 +15,8 @@ export interface OwnVersion {
   text: string;
   /** A version that the text builds on. A peer that has this one has lost nothing. */
   version: string;
+  /** It has typing that went to no peer, so only its author can say that it is spare. */
+  hasTyping?: true;
 }
 
 interface Entry extends OwnVersion {
@@ -70,9 +72,9 @@ export class Ahead {
    */
   async keep(own: OwnVersion): Promise<boolean> {
     const [key, entry] = [this.prefix + digestOf(own.text), { ...own, stored: false }];
-    if (this.entries.has(key)) return this.entries.get(key)!.stored;
+    if (this.entries.has(key) && !own.hasTyping) return this.entries.get(key)!.stored;
     this.entries.set(key, entry);
-    const storing = transact("readwrite", ({ versions }) => [versions.add(own, key)]).then(
+    const storing = transact("readwrite", ({ versions }) => [versions[own.hasTyping ? "put" : "add"](own, key)]).then(
       () => (entry.stored = true),
       (error: Error) => error.name === "ConstraintError" && this.entries.delete(key),
     );
@@ -106,8 +108,9 @@ export class Ahead {
 
   private async ask(key: string, entry: Entry): Promise<void> {
     const answer = await askFor(this.client, this.doc, entry.version);
-    if (answer === "missing_changes" || answer === "not_found") entry.lacking = true;
-    if (answer === "held" || answer === "forbidden") await this.discard(key);
+    if (this.entries.get(key) !== entry) return;
+    if (answer === "missing_changes" || answer === "not_found" || entry.hasTyping) entry.lacking = true;
+    if ((answer === "held" && !entry.hasTyping) || answer === "forbidden") await this.discard(key);
   }
 
   async discard(key: string): Promise<void> {
@@ -126,7 +129,7 @@ export class Ahead {
 
   private publish(): void {
     const [lacking, shown] = [[...this.entries].filter(([, { lacking }]) => lacking), this.versions.peek()];
-    if (lacking.length !== shown.length || lacking.some(([key], index) => key !== shown[index]![0]))
+    if (lacking.length !== shown.length || lacking.some(([, entry], index) => entry !== shown[index]![1]))
       this.versions.value = lacking;
     this.changed();
   }

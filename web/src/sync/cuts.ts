@@ -36,6 +36,21 @@ function rangesOf(changes: ChangeSet): Range[] {
   return ranges;
 }
 
+/**
+ * A cut at the edge of an emphasis may write a mark again, on the other side of a space. A peer moves only what an edit does
+ * nothing but delete. So this gives such a cut as two changes: that mark, and then the deletion.
+ */
+export function styledCutOf(changes: ChangeSet): [ChangeSet, ChangeSet] | undefined {
+  const [marks, taken]: [{ from: number; insert: string }[], Range[]] = [[], []];
+  changes.iterChanges((from, to, _start, _end, text) => {
+    if (text.length) marks.push({ from, insert: text.toString() });
+    if (from < to) taken.push({ from, to });
+  }, true);
+  if (!marks.length || !marks.every(({ insert }) => /^[*_~]+$/.test(insert))) return undefined;
+  const first = changeSet(marks, changes.length);
+  return [first, changeSet(taken, changes.length).map(first)];
+}
+
 /** Marks what a change takes out of `text`, if it does nothing but delete. The places of any pieces in that follow. */
 export function markOfCut(changes: ChangeSet, text: Text): string | undefined {
   const [ranges, read] = [rangesOf(changes), ({ from, to }: Range) => text.sliceString(from, to)];

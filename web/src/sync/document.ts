@@ -100,7 +100,7 @@ export class LiveDocument {
         heard: (message) => this.hear(message),
         moved: () => this.refresh(),
         store: (stored) => void shelf.flush().then(stored),
-        losing: (text, version) => void this.ahead.keep({ title: this.title.peek(), text, version }),
+        losing: (own) => void this.ahead.keep({ title: this.title.peek(), ...own }).then(() => this.ahead.check()),
         unknown: () => void this.ahead.check(),
         withdrawn: (withdrawal) => {
           this.withdrawals.add(withdrawal);
@@ -209,7 +209,7 @@ export class LiveDocument {
       .filter(({ doc, name, unsaved }) => doc === this.id && name !== shelf.name && unsaved);
     const late = others.map(({ unanswered }) => unanswered).filter(isLate);
     shelf.touch();
-    if (this.isWord) this.sharedCut.tell();
+    this.sharedCut.tell();
     if (isLate(outbox.unanswered) || (unreachable && !outbox.isEmpty) || ahead.versions.peek().length) askToPersist();
     if (!online) safety.lost();
     else if (safety.isInDoubt) session.askSoon();

@@ -3,6 +3,7 @@
 import type { ChangeSet, Text } from "@codemirror/state";
 import type { PeerMessage } from "../api/live";
 import type { Failure } from "../api/types";
+import type { OwnVersion } from "./ahead";
 import type { Follow } from "./moves";
 import type { UndoStep } from "./outbox";
 
@@ -17,8 +18,8 @@ export interface SessionEvents {
   moved(): void;
   /** Calls back once the disk holds nothing older than the outbox as it is now. */
   store(stored: () => void): void;
-  /** The screen is about to lose this text, and the cluster may lack this version that it builds on. */
-  losing(text: string, version: string): void;
+  /** The screen is about to lose this text, and the cluster may lack the version that it builds on. */
+  losing(own: Omit<OwnVersion, "title">): void;
   /** The cluster has no such document. */
   unknown(): void;
   /** This author may no longer read the document. */

@@ -13,6 +13,7 @@ export interface Leftover {
   text: string;
   /** The saved version that it builds on, if one is known. */
   version?: string;
+  hasTyping?: true;
   drop(): Promise<void>;
 }
 
@@ -48,6 +49,6 @@ export async function leftoversOf(author: string): Promise<Leftover[]> {
 export async function dropSpare(author: string, client: Client, isOwn: boolean): Promise<void> {
   for (const left of await leftoversOf(author)) {
     const answer = left.version ? await askFor(client, left.doc, left.version) : "held";
-    if (answer === "held" || (isOwn && answer === "forbidden")) await left.drop();
+    if ((answer === "held" && !left.hasTyping) || (isOwn && answer === "forbidden")) await left.drop();
   }
 }

@@ -8,7 +8,7 @@
 
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { digestOf, type Patch } from "../api/live";
-import { composeAll, narrowed, replacement, textOf } from "./changes";
+import { composeAll, narrowed, replacement, textOf, wordDiff } from "./changes";
 import { carry, type Follow, fromPatches, hasMoves, LEAST_CUT } from "./moves";
 
 /** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
@@ -104,6 +104,13 @@ export class Mirror {
       touches ||= way.touchesRange(sent.lineAt(from).from, sent.lineAt(to).to) !== false;
     });
     return touches;
+  }
+
+  /** The peer's text lacks words that some typing lies in or beside. `lift` takes the typing that was sent out of `sent`. */
+  lacksPlaceOf(lift: ChangeSet, unsent: ChangeSet): boolean {
+    const typing = lift.invert(this.sent).compose(unsent);
+    const differences = wordDiff(lift.apply(this.sent).toString(), this.latest.toString());
+    return differences.some(({ fromA, toA }) => fromA < toA && typing.touchesRange(fromA, toA) !== false);
   }
 
   /** It takes a sentence's worth of text from the line at this place in `sent`, and moves nothing. */

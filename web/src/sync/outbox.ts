@@ -7,7 +7,7 @@
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import type { Edit, Patch, Span } from "../api/live";
 import { BLANK, composeAll, narrowed, replacement, textOf, unwrittenWithin } from "./changes";
-import { type Cut, isPasteOf, partsOfCut, partsOfPaste, spanOf, styledPasteOf } from "./cuts";
+import { type Cut, isPasteOf, partsOfCut, partsOfPaste, spanOf, styledCutOf, styledPasteOf } from "./cuts";
 import { fromPatches, redragged, toEdits, toPatches } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
@@ -202,6 +202,11 @@ export class Outbox {
     const { changes, step, cut, pastes = true, part, stored: withheld } = draft;
     if (cut && part === undefined) this.cut = undefined;
     if (changes.empty) return undefined;
+    const [marks, taking] = (cut && part === undefined && styledCutOf(changes)) || [];
+    if (marks) {
+      this.drafts.unshift({ ...draft, changes: marks, cut: undefined, count: 0 }, { ...draft, changes: taking! });
+      return this.freeze(run, text);
+    }
     const styled = part === undefined && draft.pastes && this.cut && styledPasteOf(this.cut.mark, changes);
     if (styled) {
       this.drafts.unshift(...styled.map((changes, index) => ({ ...draft, changes, pastes: !index })));
@@ -333,25 +338,33 @@ export class Outbox {
    * a draft of its own, so that the peer can still tell a cut and a paste from the typing around them.
    */
   thaw(index: number, text: Text): ChangeSet {
-    const lifts: (Keys & { lift: ChangeSet; cut?: string; pastes: boolean; part?: number })[] = [];
-    for (const { inverse, later, count, time, cut, part, body } of this.requests.splice(index)) {
-      if (inverse) lifts.unshift({ lift: inverse, count, time, cut, part, pastes: "cut" in body });
-      if (cut && !part) this.cut = undefined;
-      let others = later;
-      for (const entry of others ? lifts : [])
-        [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
-    }
-    this.run = this.base = this.undone = undefined;
+    const [lifts, whole] = [this.lifts(index), this.lift(index, text.length)];
+    if (this.requests.splice(index).some(({ cut, part }) => cut && !part)) this.cut = undefined;
+    this.run = this.undone = undefined;
     this.epoch++;
-    const { length } = text;
     for (const { lift, ...draft } of lifts) {
       this.drafts.unshift({ ...draft, changes: lift.invert(text), stored: true });
       text = lift.apply(text);
     }
-    return composeAll(
-      lifts.map(({ lift }) => lift),
-      length,
-    );
+    return whole;
+  }
+
+  /** What takes the requests from `index` on out of a text of this length, which the drafts apply to. */
+  lift(index: number, length: number): ChangeSet {
+    const sets = this.lifts(index).map(({ lift }) => lift);
+    return composeAll(sets, length);
+  }
+
+  /** The newest first. */
+  private lifts(index: number) {
+    const lifts: (Keys & { lift: ChangeSet; cut?: string; pastes: boolean; part?: number })[] = [];
+    for (const { inverse, later, count, time, cut, part, body } of this.requests.slice(index)) {
+      if (inverse) lifts.unshift({ lift: inverse, count, time, cut, part, pastes: "cut" in body });
+      let others = later;
+      for (const entry of others ? lifts : [])
+        [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
+    }
+    return lifts;
   }
 
   /** As plain data, the newest first, so that they still fit when the oldest requests have been saved. */

@@ -8,12 +8,14 @@ import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { type Change, type Cursor, DIALECT, digestOf, type Patch, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
 import { textOf } from "./changes";
-import { markOfCut } from "./cuts";
+import { unheard } from "./currency";
+import { markOfCut, styledCutOf } from "./cuts";
 import type { Obstacle, SessionEvents } from "./events";
 import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
 import { carry, type Follow, hasMoves } from "./moves";
 import { isEdit, type Outbox, patchesOf, type Request, type UndoStep } from "./outbox";
+import { isPlaceless, rebaseRefused } from "./rebasing";
 import { Retyping } from "./retyping";
 import { type Manner, UndoStack } from "./undo";
 import { wordsTaken, written } from "./words";
@@ -50,7 +52,7 @@ export class Session implements LinkEvents {
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
   private showing = false;
   private n = 0;
-  private peer = { name: "", reachesAll: false };
+  private peer = { name: "", reachesAll: false, mayLackSaved: false };
   private unanswered: Request[] = [];
   private opening?: { n: number; run?: string };
   /** After a reconnection drafts go at their own old base, so that the peer merges them and nothing is guessed. */
@@ -122,7 +124,8 @@ export class Session implements LinkEvents {
   }
 
   type(changes: ChangeSet, manner: Manner = {}): void {
-    const cut = manner.isCut ? markOfCut(changes, this.text!) : undefined;
+    const [marks, taking = changes] = (manner.isCut && styledCutOf(changes)) || [];
+    const cut = manner.isCut ? markOfCut(taking, marks?.apply(this.text!) ?? this.text!) : undefined;
     this.outbox.add(changes, this.history.stepFor(changes, Date.now(), manner, cut));
     this.awaitLulls(LULLS);
     // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
@@ -191,19 +194,19 @@ export class Session implements LinkEvents {
     else callback();
   }
 
-  /**
-   * Sends the refused typing as new edits. If a peer that is out of reach holds it too, it will show twice.
-   * Typing that cannot be lifted out of the text is offered as this browser's version instead.
-   */
+  /** Sends the refused typing as new edits. If a peer that is out of reach holds it too, it will show twice. */
   sendAfresh(): void {
-    const index = this.outbox.requests.findIndex((request) => request.refused);
-    if (index < 0 || !this.showing) return;
-    this.wire.drop();
-    const fixed = this.outbox.requests.slice(index).findLast((request) => isEdit(request) && !request.inverse);
-    if (fixed) this.events.losing(this.text!.toString(), fixed.id!);
-    this.mirror!.predict(this.outbox.thaw(index, this.mirror!.sent));
+    if (!this.showing || !this.outbox.requests.some(({ refused }) => refused)) return;
+    for (const changes of rebaseRefused(this.outbox, this.mirror!, (own) => this.events.losing(own)))
+      this.showChanges(changes, false);
     this.obstacle = undefined;
-    this.events.moved();
+    this.wire.comeBack(0);
+  }
+
+  /** Whether a request that the peer lacks the base of is better not waited for. A machine that is away may bring that. */
+  private isPastWaiting({ holders }: Request): boolean {
+    if (holders.length || this.peer.mayLackSaved || !this.showing) return false;
+    return this.peer.reachesAll || !isPlaceless(this.outbox, this.mirror!);
   }
 
   close(): void {
@@ -253,7 +256,8 @@ export class Session implements LinkEvents {
   }
 
   private welcome({ text, patches, version, peer, replicas }: Welcome): void {
-    this.peer = { name: peer, reachesAll: replicas.every((replica) => replica.in_touch) };
+    const reachesAll = replicas.every((replica) => replica.in_touch);
+    this.peer = { name: peer, reachesAll, mayLackSaved: unheard(replicas).length > 0 };
     if (text !== null) this.doubtCluster(text);
     if (text === null) this.mirror!.patch(patches, { version });
     else if (this.showing) this.mirror!.replace(text, version);
@@ -275,7 +279,7 @@ export class Session implements LinkEvents {
   private doubtCluster(theirs?: string): void {
     const [confirmed, text] = [this.outbox.confirmed, this.text?.toString()];
     this.outbox.confirmed = undefined;
-    if (confirmed && text !== undefined && text !== theirs) this.events.losing(text, confirmed);
+    if (confirmed && text !== undefined && text !== theirs) this.events.losing({ text, version: confirmed });
   }
 
   private answered(n: number | null | undefined): Request | undefined {
@@ -353,7 +357,8 @@ export class Session implements LinkEvents {
       // Another peer may have taken it before the run was closed, and in a new run it would then show twice.
       const inDoubt = code === "run_closed" && request.holders.some((peer) => peer !== this.peer.name);
       if (ended && !inDoubt) return this.openRun();
-      if (!ended && "redo" in request.body) return void this.outbox.requests.pop();
+      const mayCome = missing && this.peer.mayLackSaved;
+      if (!ended && !mayCome && "redo" in request.body) return void this.outbox.requests.pop();
       // What stands in for a withdrawn edit does nothing, and would be refused for ever.
       const doesAnything = patchesOf(request).some((patch) => patch.delete || patch.insert || patch.len);
       if (UNSAYABLE.has(code) && doesAnything) return this.withdraw(request, message);
@@ -362,7 +367,7 @@ export class Session implements LinkEvents {
       Object.assign(request, { refused: true, sentTo: undefined });
       // A peer that had it, and now finds it on no replica, lost it in a crash before it spread.
       if (this.peer.reachesAll) request.holders = request.holders.filter((peer) => peer !== this.peer.name);
-      if (missing && !request.holders.length && this.showing) return this.sendAfresh();
+      if (missing && this.isPastWaiting(request)) return this.sendAfresh();
     }
     this.obstacle = { code, message, lacking: request !== undefined && (missing || ended) };
     if (code === "unauthorized" || (code === "forbidden" && n === null)) this.events.shutOut(this.obstacle);

@@ -58,10 +58,10 @@ export class SharedCut {
   }
 
   /** Makes another tab's cut this one's, once the screen shows it. False if it does not come. */
-  async take(mark: string): Promise<boolean> {
+  async take(mark: string, patienceMs = PATIENCE_MS): Promise<boolean> {
     const { client, route, session } = this.doc;
     const { outbox } = session;
-    for (const deadline = performance.now() + PATIENCE_MS; performance.now() < deadline && !session.unreachable;) {
+    for (const deadline = performance.now() + patienceMs; performance.now() < deadline && !session.unreachable;) {
       if (this.unpasted?.mark !== mark || !this.unpasted.isAnothers) return true;
       const { id, parts } = this.stored ?? {};
       const reply = id && (await client.get<Doc>(route, { brief: true, after: id }).catch(() => undefined));

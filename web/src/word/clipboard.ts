@@ -2,11 +2,12 @@
 
 import type { EditorState, Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
+import { type Awaited, awaitedPaste, awaitedWords } from "../editor/awaitedPaste";
 import { local } from "../storage";
 import { OBJECT } from "../sync/changes";
 import { isMarkOf, markOf } from "../sync/cuts";
 import type { LiveDocument } from "../sync/document";
-import { notify, warn } from "../ui/notices";
+import { notify } from "../ui/notices";
 import { shownIn } from "./inline";
 
 /** XML has no way to write these. Word's own copies have a line break as U+000B. */
@@ -54,10 +55,9 @@ function cutText(shown: string, { objects }: Clip, mark: string): string | undef
   return forms.find((it) => isMarkOf(mark, it));
 }
 
-export function pasting({ sharedCut }: LiveDocument): Extension {
+export function pasting(doc: LiveDocument): Extension {
+  const { sharedCut } = doc;
   let lacksObjects = false;
-  /** The places of pastes that wait for another tab's cut. What is typed there meanwhile comes after them. */
-  const waiting = new Set<{ from: number; to: number }>();
   const read = (text: string) => {
     const [own, { unpasted }] = [[local.read<Clip>(KEY), clip].find((it) => it?.mark === markOf(text)), sharedCut];
     const cut = own && unpasted && cutText(text, own, unpasted.mark);
@@ -68,39 +68,16 @@ export function pasting({ sharedCut }: LiveDocument): Extension {
     lacksObjects = own !== undefined && (!cut || awaits !== undefined);
     return cut && !awaits ? cut : text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
   };
-  const pasteOnceTaken = async (view: EditorView, text: string, mark: string) => {
-    const place = { from: view.state.selection.main.from, to: view.state.selection.main.to };
-    waiting.add(place);
-    const isTaken = await sharedCut.take(mark);
-    waiting.delete(place);
-    if (!isTaken || !view.dom.isConnected || view.state.readOnly)
-      return warn(
-        "Nothing was pasted, because the cut in your other tab had not arrived. Paste again once both are saved.",
-      );
-    const [insert, { main }] = [pasted(text), view.state.selection];
-    const selection =
-      main.from === place.from && main.to === place.to ? { anchor: main.from + insert.length } : undefined;
-    view.dispatch({ changes: { ...place, insert }, selection, userEvent: "input.paste", scrollIntoView: true });
-    sharedCut.tell();
+  const awaited = (text: string, view: EditorView): Awaited | undefined => {
+    const mark = read(text).awaits;
+    if (mark) return async () => ((await sharedCut.take(mark)) ? pasted(text) : undefined);
+    const wait = awaitedWords(doc, text, view);
+    return wait && (() => wait().then(() => pasted(text)));
   };
   return [
-    EditorView.domEventHandlers({
-      paste({ clipboardData }, view) {
-        const text = (clipboardData?.getData("text/plain") ?? "").replace(/\r\n?/g, "\n");
-        const mark = view.state.readOnly ? undefined : read(text).awaits;
-        if (mark) void pasteOnceTaken(view, text, mark);
-        return mark !== undefined;
-      },
-    }),
+    awaitedPaste(doc, awaited),
     EditorView.clipboardInputFilter.of((text) => pasted(text.replace(/\r\n?/g, "\n"))),
-    EditorView.updateListener.of(({ changes, transactions }) => {
-      for (const place of waiting) {
-        // A selection that has been edited is no longer what its user meant to replace.
-        let isEdited = false;
-        changes.iterChangedRanges((from, to) => (isEdited ||= from < place.to && to >= place.from));
-        const from = changes.mapPos(place.from, -1);
-        Object.assign(place, { from, to: isEdited ? from : changes.mapPos(place.to, -1) });
-      }
+    EditorView.updateListener.of(({ transactions }) => {
       if (lacksObjects && transactions.some((tr) => tr.isUserEvent("input.paste")))
         notify("That copy has only the words. Its notes, references and images were not copied.");
     }),

@@ -51,8 +51,12 @@ async function deletedNotes(client: Client, route: string, at: string, text: Tex
   return words.map((it) => it.replaceAll(OBJECT, "").trim()).filter(Boolean);
 }
 
-export function SendDialog({ space: { doc, comments }, onClose }: { space: Workspace; onClose: () => void }) {
-  const { client, route } = doc;
+export function SendDialog({ space, onClose }: { space: Workspace; onClose: () => void }) {
+  const { doc, comments } = space;
+  const [{ client, route }, past] = [doc, space.past.value];
+  /** Gives `use` the version that is on screen. */
+  const atShown = <T,>(use: (at: string, text: Text) => Promise<T>) =>
+    past ? use(past.version, past.text) : doc.onceSent((at) => use(at, doc.session.sent!));
   const [versions, since] = [useSignal<NamedVersion[]>([]), useSignal<string | undefined>(undefined)];
   const [trial, problem] = [useSignal<Exported | undefined>(undefined), useSignal("")];
   const notes = useSignal<string[]>([]);
@@ -60,20 +64,22 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
   useEffect(() => {
     client.get<VersionList>(`${route}/versions`, { limit: 1000 }).then((list) => {
       versions.value = list.versions;
-      since.value ??= list.versions.find(({ to, from }) => to ?? from)?.version ?? "";
+      // The last exchange may be later than an earlier version.
+      since.value ??= (!past && list.versions.find(({ to, from }) => to ?? from)?.version) || "";
     }, fail);
-    const findNotes = async (at: string) => (notes.value = await deletedNotes(client, route, at, doc.session.sent!));
-    if (doc.isWord) doc.onceSent(findNotes).catch(fail);
-  }, []);
+    const findNotes = async (at: string, text: Text) => (notes.value = await deletedNotes(client, route, at, text));
+    if (doc.isWord) atShown(findNotes).catch(fail);
+  }, [past]);
   useEffect(() => {
     const asked = since.value;
     [trial.value, problem.value] = [undefined, ""];
     if (asked === undefined) return;
-    doc
-      .onceSent((at) => client.post<Exported>(`${route}/exports`, { at, since: asked || undefined, dry_run: true }))
-      .then((reply) => asked === since.value && (trial.value = reply), fail);
-  }, [since.value]);
-  const going = comments.threads.value.filter(({ shared, detached }) => shared && !detached);
+    atShown((at) => client.post<Exported>(`${route}/exports`, { at, since: asked || undefined, dry_run: true })).then(
+      (reply) => asked === since.value && past === space.past.value && (trial.value = reply),
+      fail,
+    );
+  }, [since.value, past]);
+  const going = comments.threads.value.filter(({ shared, detached }) => shared && (past || !detached));
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
   const leftOut = notes.value.map(
     (words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`,
@@ -98,6 +104,7 @@ export function SendDialog({ space: { doc, comments }, onClose }: { space: Works
   };
   return (
     <Dialog title="Send as a Word file" action="Download" submit={send} onClose={onClose}>
+      {past && <p class="caution">This sends the document {past.moment}, and not its present text.</p>}
       <label>
         Form
         <select value={since.value} onChange={({ currentTarget }) => (since.value = currentTarget.value)}>

@@ -5,11 +5,17 @@ import { EditorSelection, EditorState, type Extension, MapMode, type Text, Trans
 import { besideCaret, isComposed, pairing } from "./pairing";
 import { caretAt } from "./places";
 import { readLine, type Stretch } from "./read";
+import { isEmpty, unparted } from "./tableRows";
 import { cellsOf, rowAt, type TableRow } from "./tables";
 
 type Edit = Stretch & { insert?: string };
 
 const ROWS = /^(?:\|.*\| *(?:\r?\n|$))+$/;
+
+/** Rows, or one among other lines. */
+const hasRows = (text: string) => ROWS.test(text) || /\n\|.*\||^\|.*\|\s*\n/.test(text);
+
+const isHeadings = (doc: Text, { line }: TableRow) => line.number === 1 || !rowAt(doc, line.from - 1);
 
 function barsIn(text: string): number[] {
   return [...text.matchAll(/\\.|\|/g)].flatMap(({ 0: sign, index }) => (sign === "|" ? index : []));
@@ -74,16 +80,14 @@ function isInLastSpace({ line, cells }: TableRow, at: number): boolean {
 function placed(doc: Text, row: TableRow, at: number, text: string): Edit & { caret: number } {
   const [{ line, cells }, end] = [row, endOf(row)];
   // Nothing comes between the headings and the line under them.
-  const isHead = !row.isRule && (line.number === 1 || !rowAt(doc, line.from - 1));
+  const isHead = isHeadings(doc, row);
   const above = isHead ? rowAt(doc, line.to + 1)! : row;
   const put = (from: number, insert: string, caret = insert.length) => ({ from, to: from, insert, caret });
-  const [lineEnd, isRows] = [doc.line(1).text.endsWith("\r") ? "\r\n" : "\n", ROWS.test(text)];
+  const [lineEnd, isRows] = [doc.line(1).text.endsWith("\r") ? "\r\n" : "\n", hasRows(text)];
   const isOwnLines = text.endsWith("\n") && (at === line.from || !text.trim());
-  if (isAtStart(row, at) && !row.isRule && (isRows || isOwnLines))
+  if (isAtStart(row, at) && !row.isRule && (isHead ? isOwnLines && !ROWS.test(text) : isRows || isOwnLines))
     return put(line.from, text.endsWith("\n") ? text : text + lineEnd);
-  if (isRows) return put(endOf(above), lineEnd + text.trimEnd());
-  if (text === lineEnd && above.isRule && hasRowBelow(doc, above))
-    return put(endOf(above), `${lineEnd}|${"  |".repeat(row.columns)}`, lineEnd.length + 2);
+  if (isRows) return put(endOf(above), lineEnd + text.trim());
   if (/^\r?\n/.test(text)) return put(endOf(above), text);
   const last = cells.at(-1)!.words.to;
   const bar = line.text.indexOf("|", last - line.from);
@@ -128,6 +132,12 @@ function withinBorders(tr: Transaction) {
       return void edits.push({ from, to: end, insert: edit.insert });
     }
     const [first, last] = [rowAt(doc, edit.from), rowAt(doc, edit.to)];
+    // Rows take the place of an empty one, as Enter has just made it.
+    if (first && from === to && isEmpty(first.line.text) && !isHeadings(doc, first) && hasRows(edit.insert)) {
+      const insert = edit.insert.trim();
+      typed = { from: first.line.from, caret: insert.length };
+      return void edits.push({ from: first.line.from, to: endOf(first), insert });
+    }
     const isInRow = first && edit.insert && (edit.from > first.line.from || edit.to < endOf(first));
     const put = isInRow
       ? placed(doc, first, edit.from, edit.insert)
@@ -206,6 +216,7 @@ function intoLastCell(tr: Transaction) {
 
 /** With the pairing of marks, which must come between its filters. Those run from the last to the first. */
 export const bordersAndPairing: Extension = [
+  EditorState.transactionFilter.of(unparted),
   EditorState.transactionFilter.of(intoLastCell),
   EditorState.transactionFilter.of(withSameBars),
   pairing,

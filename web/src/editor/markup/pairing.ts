@@ -48,6 +48,34 @@ export const pen = StateField.define<Pen | undefined>({
   },
 });
 
+/** Where words that were pasted at a heading's start end, and their own heading marks. Enter there makes them a paragraph. */
+const beforeHeading = StateField.define<{ at: number; heading: string } | undefined>({
+  create: () => undefined,
+  update(value, tr) {
+    const taken = tr.effects.find((effect) => effect.is(pastedBeforeHeading))?.value;
+    if (taken !== undefined) return { at: tr.newSelection.main.head, heading: taken };
+    const isUsers = tr.annotation(Transaction.userEvent) !== undefined && !tr.isUserEvent("input.type");
+    return value && !isUsers
+      ? { ...value, at: tr.changes.mapPos(value.at, tr.isUserEvent("input.type") ? 1 : -1) }
+      : undefined;
+  },
+});
+const pastedBeforeHeading = StateEffect.define<string>();
+
+const notePaste = EditorState.transactionFilter.of((tr) => {
+  const [{ doc }, { from, empty }] = [tr.startState, tr.startState.selection.main];
+  if (!tr.docChanged || !empty || !tr.isUserEvent("input.paste")) return tr;
+  const [line, reading] = [doc.lineAt(from), readLine(doc.lineAt(from).text)];
+  const last = groupsOf(tr)
+    .flat()
+    .map(({ insert }) => insert)
+    .join("")
+    .split("\n")
+    .at(-1)!;
+  const isAtStart = reading.heading && reading.gapAt(from - line.from).from === reading.from;
+  return isAtStart && last.trim() ? [tr, { effects: pastedBeforeHeading.of(readLine(last).heading) }] : tr;
+});
+
 /** The edit may be away from the caret, on the other side of a mark. */
 export const besideCaret = Annotation.define<boolean>();
 
@@ -127,6 +155,9 @@ class Meaning {
     }
     const last = splices.at(-1)!;
     this.keep(at, doc.lineAt(at).to, last.start + last.insert.length - at);
+    const pasted = tr.startState.field(beforeHeading);
+    if (pasted && /^\r?\n$/.test(last.insert) && borderAt(doc, pasted.at) === borderAt(doc, last.from))
+      this.rows[0]!.heading = pasted.heading ? { text: pasted.heading } : undefined;
   }
 
   /** A row that is one whole line, old or pasted, stays letter for letter. So a cut and its paste are the same text. */
@@ -338,7 +369,8 @@ function paired(tr: Transaction): TransactionSpec | readonly TransactionSpec[] {
   const rest = { selection: selectionIn(after, ends[0]!, ends[1]!, tr), effects: next ? takePen.of(next) : [] };
   if (!isRewritten) return [tr, { ...rest, sequential: true }];
   const userEvent = tr.annotation(Transaction.userEvent);
-  return { ...rest, changes, userEvent, scrollIntoView: tr.scrollIntoView, annotations: besideCaret.of(true) };
+  const effects = [tr.effects.filter((effect) => effect.is(pastedBeforeHeading)), rest.effects].flat();
+  return { ...rest, effects, changes, userEvent, scrollIntoView: tr.scrollIntoView, annotations: besideCaret.of(true) };
 }
 
 function selectionIn(doc: Text, anchor: number, head: number, tr: Transaction): EditorSelection {
@@ -348,4 +380,4 @@ function selectionIn(doc: Text, anchor: number, head: number, tr: Transaction): 
   return EditorSelection.single(behindPaste ? borderAt(doc, head) : caretAt(doc, head));
 }
 
-export const pairing: Extension = [pen, EditorState.transactionFilter.of(paired)];
+export const pairing: Extension = [pen, beforeHeading, EditorState.transactionFilter.of(paired), notePaste];

@@ -7,7 +7,7 @@ import { signal } from "@preact/signals";
 import { notify, warn } from "../../ui/notices";
 import { borderAt } from "../markup/places";
 import { type Glyph, has, isSpace, readLine, styleOf } from "../markup/read";
-import { rowAt, UNDER_HEADINGS } from "../markup/tables";
+import { rowAt } from "../markup/tables";
 import { joined, writeLine } from "../markup/write";
 import { checked } from "./check";
 import { type Block, convert, type Passage, type Piece } from "./convert";
@@ -95,13 +95,10 @@ export const listPaste = signal<ListPaste | undefined>(undefined);
 export function insertPaste(view: EditorView, text: string): void {
   const { doc, selection } = view.state;
   const [from, to] = [borderAt(doc, selection.main.from), borderAt(doc, selection.main.to)];
-  const lines = text.trimEnd().split("\n");
-  if (rowAt(doc, from) && UNDER_HEADINGS.test(lines[1] ?? "") && lines.every((line) => line.startsWith("|"))) {
-    const rows = lines.filter((line, index) => index > 1 || (index === 0 && /[^\s|]/.test(line)));
-    return view.dispatch(view.state.replaceSelection(rows.join("\n")), { userEvent: "input.paste" });
+  if (!rowAt(doc, from)) {
+    if (/^\|.*\|\n/.test(text) && doc.sliceString(doc.lineAt(from).from, from).trim()) text = `\n\n${text}`;
+    if (/\n\|.*\|\n?$/.test(text) && doc.sliceString(to, doc.lineAt(to).to).trim()) text = `${text.trimEnd()}\n\n`;
   }
-  if (/^\|.*\|\n/.test(text) && doc.sliceString(doc.lineAt(from).from, from).trim()) text = `\n\n${text}`;
-  if (/\n\|.*\|\n?$/.test(text) && doc.sliceString(to, doc.lineAt(to).to).trim()) text = `${text.trimEnd()}\n\n`;
   view.dispatch(view.state.replaceSelection(text), { userEvent: "input.paste", scrollIntoView: true });
 }
 
