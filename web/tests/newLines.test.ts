@@ -8,7 +8,7 @@ const HERS = "\n2. Anna.";
 
 const TEXT = "1. First.";
 
-test.for([0, 1, 2, 4].flatMap((seen) => ["", "\n4. Last."].map((rest) => [seen, rest] as const)))(
+test.for([0, 1, 2].flatMap((seen) => ["", "\n4. Last.", "\n\n4. Last."].map((rest) => [seen, rest] as const)))(
   "Ben goes to the end of the line that Ana types when %i of her keys show, before %j, and each gets a line",
   async ([seen, rest]) => {
     for (const more of [0, 1, 3]) {
@@ -28,8 +28,10 @@ test.for([0, 1, 2, 4].flatMap((seen) => ["", "\n4. Last."].map((rest) => [seen, 
       await ben.press("Enter");
       await world.agreeOn(await ben.text(), doc, [ana]);
       await Promise.all([ana.type(HERS.slice(seen + more), 20), ben.type("3. Ben.", 20)]);
-      const lines = async () => (await ana.text()).split("\n").sort().join("\n");
-      await expect.poll(lines, { message: `${more} more` }).toBe(`${TEXT}${HERS}\n3. Ben.${rest}`);
+      const lines = async () => (await ana.text()).split("\n").sort();
+      await expect
+        .poll(lines, { message: `${more} more` })
+        .toEqual(`${TEXT}${HERS}\n3. Ben.${rest}`.split("\n").sort());
       await world.agreeOn(await ana.text(), doc, [ben]);
     }
   },

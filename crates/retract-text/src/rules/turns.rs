@@ -130,15 +130,18 @@ pub(super) fn ends_passed(sight: Sight, at: u32, text: &str) -> String {
         return String::new();
     }
     let mut ends = equal_ends(sight, at, text.chars());
+    if !starts_line(sight, at) && (at..at + ends.len() as u32).any(|end| awaits_words(sight, end)) {
+        return String::new();
+    }
     // The words that follow an Enter must not land in an emptied line.
     if text.chars().all(is_line_end) {
         ends.truncate((1..ends.len()).find(|&passed| is_emptied(sight, at + passed as u32)).unwrap_or(ends.len()));
     }
-    let passed = (at..).zip(ends).take_while(|&(at, _)| !leads(sight, at) && !awaits_words(sight, at));
-    passed.map(|(_, end)| end).collect()
+    (at..).zip(ends).take_while(|&(at, _)| !leads(sight, at)).map(|(_, end)| end).collect()
 }
 
-/// Whether the line end at an offset is a colleague's Enter, and their last key. Whoever passed it would type on their line.
+/// Whether the line end at an offset is a colleague's Enter, and their last key. An Enter above that passed it would
+/// leave both carets on one line.
 fn awaits_words(sight: Sight, at: u32) -> bool {
     let history = sight.view.history;
     let key = history.writer(sight.view.slot_at(at).0);

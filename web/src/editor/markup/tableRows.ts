@@ -2,6 +2,7 @@
 
 import type { ChangeSpec, EditorState, Line, StateCommand, Text, Transaction } from "@codemirror/state";
 import type { Command, KeyBinding } from "@codemirror/view";
+import { borderAt } from "./places";
 import { cellsOf, rowAt, type TableRow } from "./tables";
 
 /** The line under the headings, and not a row with a dash for each value. */
@@ -123,7 +124,7 @@ const emptyRowAtCaret = (state: EditorState) => {
   return row && isEmpty(row.line.text) && isBody(state.doc, row) && row.cells.length === row.columns ? row : undefined;
 };
 
-/** Enter before the headings, behind a bar that was just typed, or in an empty last row gives a line outside the table. */
+/** Enter before the headings, at the table's very end, or in an empty last row gives a line outside the table. */
 const enter: Command = (target) => {
   const { state } = target;
   const { from, to } = state.selection.main;
@@ -135,8 +136,8 @@ const enter: Command = (target) => {
   const [above, below] = [rowOn(doc, row.line.number - 1), rowOn(doc, row.line.number + 1)];
   const isAtStart = head <= row.cells[0]!.words.from && !isEmpty(row.line.text);
   if (!above) return !isAtStart && addRow(below!)(target);
-  if (!below && (row.isRule || head >= endOf(row))) return false;
   if (!below && emptyRowAtCaret(target.state)) return replaceRow(row, lineEndOf(doc).repeat(2), "input")(target);
+  if (!below && (row.isRule || borderAt(doc, head) >= row.cells.at(-1)!.words.to)) return false;
   return addRow(isAtStart && !row.isRule ? above : row)(target);
 };
 
