@@ -1,7 +1,8 @@
 //! Tells a word that nobody wrote. Somebody wrote it if it stood after a burst of their keys, and not before.
 //!
 //! That needs no account of how races, reverts, undos and moves came to form it. Whoever only worked beside such a word
-//! has not made it theirs, and neither has one who passed through its spelling on the way to another.
+//! has not made it theirs. Neither has one who passed through its spelling on the way to another, or who met a colleague's
+//! half-typed word, or whose keys raced a colleague's and went on.
 
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ use crate::Why;
 use crate::change::Role;
 use crate::checkout::{Fragment, MarkKind, OpSet, Standing};
 use crate::local::{Op, Slots};
+use crate::rules::key_before;
 
 /// A token is read with this much text around it, and again with a sentence's if that does not clear it.
 pub(super) const CONTEXT: u32 = 24;
@@ -26,6 +28,10 @@ const PARTING: u32 = 2;
 const MOST_BURSTS: usize = 16;
 /// Of the edits that forked runs made at a word, this many of the latest can end a burst.
 const MOST_NEWS: usize = 64;
+
+/// A row of keys is followed for so many, each at this cost.
+const MOST_KEYS: usize = 128;
+const KEY_STEPS: usize = 8;
 
 /// Of a long hidden text, only this many characters at each end can bear on a word beside it.
 const HIDDEN_ENDS: u32 = 2 * SENTENCE_CONTEXT;
@@ -248,9 +254,77 @@ impl<'a> Trial<'a> {
                 && close.iter().any(is_new)
                 && stands(keys[keys[1..].partition_point(|&key| stands(key, true))], false)
         };
-        let wrote =
-            |keys: &Vec<Op>| stands(keys[0], true) && !stands(keys[keys.len() - 1], false) && !has_arrived(keys);
+        let outlasts_others = |last: Op| {
+            let keys = self.rest_of_words(last, &own, &context);
+            keys.len() == 1 || {
+                let lens = Lens::new(self.past, When::After(keys));
+                self.is_in(unit, &self.window.read_as_arranged(&context, &lens), true)
+            }
+        };
+        let wrote = |keys: &Vec<Op>| {
+            stands(keys[0], true)
+                && !stands(keys[keys.len() - 1], false)
+                && !has_arrived(keys)
+                && !self.runs_into(keys[0], &own)
+                && outlasts_others(keys[0])
+        };
         bursts.iter().take_while(|_| !is_spent()).any(wrote)
+    }
+
+    /// An edit, and the keys with which colleagues finished the words that they were typing or erasing when it was made.
+    /// What it made of half a word, nobody wrote.
+    fn rest_of_words(&self, edit: Op, word: &Cells, context: &Cells) -> Edits {
+        let (view, history) = (self.past.view, self.past.view.history);
+        let is_later = |op: Op| {
+            history.chain(op.chain).run != history.chain(edit.chain).run
+                && history.chain(op.chain).edits_text
+                && !self.past.includes(edit, op)
+        };
+        // Each key, and whether it typed a blank. One that erases a blank begins on another word.
+        let (mut keys, context) = (Vec::new(), &self.window.around(word, VALUE_CONTEXT as u32, context));
+        for cell in self.window.cells[context.clone()].iter().filter(|cell| !cell.soft) {
+            let erasers = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+            keys.extend(erasers.filter(|_| !cell.char.is_whitespace()).map(|op| (op, false)));
+            keys.push((cell.writer, cell.char.is_whitespace()));
+        }
+        keys.retain(|&(op, _)| is_later(op) && !history.is_aside(op));
+        keys.sort_by(|a, b| history.by_age(&a.0, &b.0));
+        let (mut ends, mut open) = (Edits::from_elem(edit, 1), Vec::new());
+        for (key, is_blank) in keys.into_iter().take(MOST_KEYS) {
+            let goes_on = |before: &Op| open.contains(before) || self.past.saw(edit, *before);
+            let before = history.prev(key).map(|op| Op { seq: history.whole_edits(op.into()).start, ..op });
+            let is_row = |&before: &Op| affords(KEY_STEPS) && self.are_in_a_row(before, key, context);
+            let Some(before) = before.filter(goes_on).filter(is_row) else { continue };
+            ends.retain(|it| *it != before);
+            ends.push(key);
+            open.extend((!is_blank).then_some(key));
+        }
+        ends
+    }
+
+    /// Two backspaces are also if others' letters have since parted what they erased in the `context`.
+    fn are_in_a_row(&self, before: Op, key: Op, context: &Cells) -> bool {
+        let view = self.past.view;
+        let erased = |key: Op| {
+            let is_its =
+                |cell: &&Cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| op == key);
+            let mut cells = self.window.cells[context.clone()].iter().filter(is_its);
+            cells.next().filter(|_| cells.next().is_none() && affords(context.len())).map(|cell| cell.slot)
+        };
+        key_before(view, key).is_some()
+            || erased(key).zip(erased(before)).is_some_and(|(a, b)| view.history.is_row(a, b))
+    }
+
+    /// Whether a row of keys raced a colleague's letter in some cells. Its typist went on without reading what they made.
+    fn runs_into(&self, last: Op, cells: &Cells) -> bool {
+        let (view, history) = (self.past.view, self.past.view.history);
+        let shown = self.window.cells[cells.clone()].iter().filter(|cell| cell.visible && !cell.soft);
+        let is_others = |op: &Op| history.chain(op.chain).run != history.chain(last.chain).run;
+        let others = Vec::from_iter(shown.map(|cell| cell.writer).filter(is_others));
+        let types_blank = |key: Op| history.written(key.into()).each().any(|slot| history.char(slot).is_whitespace());
+        let row = std::iter::successors(Some(last), |&key| (!types_blank(key)).then(|| key_before(view, key))?);
+        let mut row = row.take(MOST_KEYS).take_while(|_| !others.is_empty() && affords(KEY_STEPS));
+        row.any(|key| others.iter().any(|&op| !self.past.includes(key, op) && !self.past.includes(op, key)))
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may

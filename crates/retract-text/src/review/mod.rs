@@ -8,6 +8,7 @@
 //! 3. The marks compare how such a [`window::Window`] reads through several [`lens::Lens`]es.
 
 mod apart;
+mod audit;
 mod blame;
 mod check;
 mod choices;

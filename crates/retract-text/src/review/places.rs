@@ -64,8 +64,8 @@ impl Action {
 }
 
 impl Document {
-    /// The unsettled marks of all standing reverts, and what concurrent edits and moves came to unasked. Costs those reverts'
-    /// reports, and a pass over the text.
+    /// The unsettled marks of all standing reverts, and what Ctrl-Z, concurrent edits and moves came to unasked. Costs those
+    /// reverts' reports, and a pass over the text.
     pub fn places(&self) -> Report {
         let (view, past) = (self.view(), Past::new(self.view()));
         let merged = view.merged(&past);
@@ -118,13 +118,16 @@ impl Document {
                 plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
             }
             (None, Some(author)) => return Err(Refusal::Settled(author)),
-            (None, None) if !view.loose_marks(self.merged_at(place)).iter().any(|it| it.id == place) => {
-                return Err(Refusal::NoSuchPlace);
-            }
+            (None, None) if !self.is_loose(place) => return Err(Refusal::NoSuchPlace),
             (None, None) if action != Action::Leave => return Err(Refusal::OnlyLeave),
             (None, None) => {}
         }
         Ok(plan)
+    }
+
+    /// Whether a place that is no revert's is marked.
+    fn is_loose(&self, place: &str) -> bool {
+        self.view().loose_marks(self.merged_at(place)).iter().any(|it| it.id == place) || self.spot(place).is_some()
     }
 
     /// The marks of formed words that could have a name, which holds the anchor of their start.
@@ -180,7 +183,7 @@ impl Document {
 
 impl<'v> View<'v> {
     fn places(self, past: Past<'v>, merged: Vec<Mark>) -> Report {
-        self.report(self.marking(past), self.loose_marks(merged), Option::is_none)
+        self.report(self.marking(past), |told| (self.untold(&told), self.loose_marks(merged)), Option::is_none)
     }
 
     /// The marks that belong to no revert.

@@ -14,8 +14,8 @@ use super::scene::{Scene, Zone};
 use super::survey::Survey;
 use super::window::size_at;
 use crate::anchor::short_digest;
-use crate::checkout::{Standing, View};
-use crate::local::{Link, Op, Ops, RunIx, Target};
+use crate::checkout::{OpSet, Standing, View};
+use crate::local::{Link, Op, Ops, RunIx, Slots, Target};
 use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, RunId, Side, Why};
 
 /// Followed by a run and a character's number, it names the attribute by which the first release settled a place.
@@ -39,7 +39,12 @@ pub(super) struct Findings<'v> {
     pub revert: Option<RunId>,
     pub kept: Vec<Named<Entry>>,
     pub check: Vec<Named<Mark>>,
+    /// What its report lists as staying or staying away, whatever of that `places` leaves out.
+    told: Vec<Slots>,
 }
+
+/// Places and marks that belong to no revert.
+pub(super) type Loose = (Vec<Named<Entry>>, Vec<Named<Mark>>);
 
 impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
@@ -47,7 +52,7 @@ impl Document {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
         let past = Past::new(view);
         let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(&past, revert));
-        Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, Vec::new(), |_| true) })
+        Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, |_| Loose::default(), |_| true) })
     }
 }
 
@@ -81,18 +86,18 @@ impl<'v> View<'v> {
     /// The report on some targets that are only supposed to be taken back.
     pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
         let findings = Findings::new(Scene::new(self, targets.to_vec(), Some(Standing::Reverted)), None);
-        self.report([findings], Vec::new(), |_| true)
+        self.report([findings], |_| Loose::default(), |_| true)
     }
 
-    /// Puts findings together, with `loose` marks that no revert made. Of marks with one name, the first counts. It holds
-    /// one of the findings at a time.
+    /// Puts findings together, with what is `loose` beside the slots that they have told of. Of marks with one name, the
+    /// first counts. It holds one of the findings at a time.
     pub(super) fn report(
         self,
         all: impl IntoIterator<Item = Findings<'v>>,
-        loose: Vec<Named<Mark>>,
+        loose: impl FnOnce(OpSet) -> Loose,
         wanted: impl Fn(&Option<String>) -> bool,
     ) -> Report {
-        let (mut seen, mut report) = (FxHashSet::default(), Report::default());
+        let (mut seen, mut report, mut told) = (FxHashSet::default(), Report::default(), Vec::new());
         let (mut kept, mut check, mut indexes) =
             (Vec::<Named<Entry>>::new(), Vec::new(), rustc_hash::FxHashMap::default());
         for mut findings in all {
@@ -111,12 +116,18 @@ impl<'v> View<'v> {
                 {
                     // More may stay away there for this revert than for the first.
                     let slots = &mut kept[index].mark.slots;
-                    let known = crate::checkout::OpSet::of_slots(slots.iter().copied());
+                    let known = OpSet::of_slots(slots.iter().copied());
                     slots.extend(entry.mark.slots.iter().flat_map(|&it| known.others(it)));
                     slots.sort_by_cached_key(|it| self.order(self.point_before(it.first())));
                 }
             }
             check.extend(findings.check);
+            told.extend(findings.told);
+        }
+        let (untold, loose) = loose(OpSet::of_slots(told));
+        for entry in untold.into_iter().filter(|it| wanted(&it.settled_by) && seen.insert(it.id.clone())) {
+            report.spots.push(self.untold_spot(&entry));
+            kept.push(entry);
         }
         for mark in loose.into_iter().filter(|it| wanted(&it.settled_by) && seen.insert(it.id.clone())) {
             report.spots.push(self.lone_spot(&mark, None));
@@ -241,7 +252,7 @@ impl<'v> Findings<'v> {
         // Tracing passages cuts the stretches, and so numbers them anew.
         let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
         if is_spent() {
-            return Self { survey, revert, kept: Vec::new(), check: Vec::new() };
+            return Self { survey, revert, kept: Vec::new(), check: Vec::new(), told: Vec::new() };
         }
         let mut check = survey.scene.breaks(&survey.cut_sentences());
         let copies = check.len();
@@ -272,7 +283,8 @@ impl<'v> Findings<'v> {
         kept.sort_by_cached_key(|entry| (entry.at, view.order(view.point_before(entry.slots[0].first()))));
         check.sort_by_key(|mark| (mark.at, mark.why, mark.len));
         check.dedup_by_key(|mark| (mark.at, mark.why));
-        let restored = survey.restored();
+        let departing = kept.iter().filter(|it| matches!(it.kind, KeptKind::NotRestored | KeptKind::NotRemoved));
+        let (told, restored) = (departing.flat_map(|it| it.slots.iter().copied()).collect(), survey.restored());
         let name = |mut entry: Entry| {
             let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
             let choice = survey.passage_of(entry.part).and_then(|passage| restored.get(&passage));
@@ -285,7 +297,7 @@ impl<'v> Findings<'v> {
         };
         let (kept, check) =
             (kept.into_iter().map(name).collect(), check.into_iter().map(|it| view.name_mark(it)).collect());
-        Self { survey, revert, kept, check }
+        Self { survey, revert, kept, check, told }
     }
 }
 

@@ -26,7 +26,8 @@ pub(super) fn can_move(text: &str) -> bool {
         let starts = text.trim_start().starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase());
         (starts && text.trim_end().ends_with('.')) || (text.ends_with(is_line_end) && !text.trim().is_empty())
     };
-    text.len() > 3 && text.contains(may_end) && (is_caption() || holds_sentence(&text.chars().collect::<Vec<_>>()))
+    let is_long = text.len() > 3 || (text.len() > 2 && text.ends_with(is_line_end));
+    is_long && text.contains(may_end) && (is_caption() || holds_sentence(&text.chars().collect::<Vec<_>>()))
 }
 
 /// Whether what is left of a cut of some length is too little to stand for it.

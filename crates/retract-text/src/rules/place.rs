@@ -300,7 +300,11 @@ impl<'a> Gap<'a> {
             (is_letter(left.char) && !is_ending)
                 || (history.written(writer.into()).last() == left.slot && self.sight.is_last_edit(writer))
         };
+        // Whoever sends several characters at once has most likely finished the word that gets an ending.
+        let history = self.sight.view.history;
+        let is_finished = |left: &Cell| history.written(history.writer(left.slot).into()).len() > 1;
         match left.filter(|left| left.state == State::Shown && chosen == origins).filter(may_grow) {
+            Some(left) if is_ending && is_finished(left) => Origins { replaces: true, ..origins },
             Some(_) => Origins { lean: 1, replaces: is_ending, ..origins },
             None => chosen,
         }
@@ -530,6 +534,7 @@ impl<'a> Gap<'a> {
                 match replaced.max_by_key(|&(time, _)| Some(time) == self.is_typed_at) {
                     Some((_, replaced)) => replaced,
                     None if goes_on => start,
+                    None if self.follows_erased_word(text) => end,
                     None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head, text),
                     None => self.after_a_word(&head),
                 }
@@ -553,6 +558,14 @@ impl<'a> Gap<'a> {
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
         if is_unsure { end } else { self.out_of_word(place) }
+    }
+
+    /// Whether `text` is a space after a space. It is then meant to follow the word that a colleague has just erased there.
+    fn follows_erased_word(&self, text: &str) -> bool {
+        let last = self.returnable(self.range.clone()).next_back();
+        text.starts_with(' ')
+            && self.before.last() == Some(&' ')
+            && last.is_some_and(|last| !self.cells[last].char.is_whitespace())
     }
 
     /// The place itself, or the end of a changed word whose hidden letters are on both its sides.

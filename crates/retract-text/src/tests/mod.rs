@@ -1,6 +1,7 @@
 //! Tests that need the tiny nodes and blocks of a test build, or a look at the changes' insides.
 
 mod accepting;
+mod audit;
 mod cases;
 mod choosing;
 mod claims;

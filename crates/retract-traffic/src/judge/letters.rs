@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::holds::{Scene, Side};
 use super::{Fault, FaultKind};
 use crate::engine::Kept;
-use crate::ledger::{Act, Ledger, LetterId, Set, Shown, View, WordId, has, members, set_of};
+use crate::ledger::{Act, Ledger, LetterId, Set, Shown, View, Word, WordId, has, members, set_of};
 
 /// A piece that races have scattered may be in this many formed words and entries.
 const MOST_SCRAPS: usize = 3;
@@ -81,7 +81,12 @@ impl<'a> Audit<'a> {
         let away: Vec<LetterId> =
             (0..ledger.letters.len()).filter(|it| counts(it) && stands(*it) && !shown.contains(it)).collect();
         let is_one_piece = |&a: &LetterId, &b: &LetterId| {
-            ledger.letters[a].word == ledger.letters[b].word && !(a + 1..b).any(|between| counts(&between))
+            let [one, other] = [a, b].map(|it| (ledger.letters[it].word, ledger.letters[it].removers));
+            let is_parted = |word: &Word| {
+                let mut rest = word.letters.iter().filter(|it| counts(it)).skip_while(|&&it| it != a).skip(1);
+                rest.next().is_some_and(|&next| next != b) && rest.any(|&it| it == b)
+            };
+            one == other && !ledger.words.iter().any(is_parted) && !(a + 1..b).any(|between| counts(&between))
         };
         for letters in away.chunk_by(is_one_piece) {
             let holders = ledger.words.iter().filter(|word| word.letters.contains(&letters[0]));
