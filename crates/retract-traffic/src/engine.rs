@@ -40,6 +40,12 @@ pub trait Engine {
         None
     }
 
+    /// Puts a caret into a replica's text, to be moved by the patches of the changes that it receives, as an editor's is.
+    fn set_caret(&mut self, _peer: Peer, _at: usize) {}
+    fn caret(&self, _peer: Peer) -> Option<usize> {
+        None
+    }
+
     fn text(&self, peer: Peer) -> String;
     /// A run's redline, in document order.
     fn passages(&self, peer: Peer, run: ChangeNo) -> Result<Vec<Passage>, Refusal>;

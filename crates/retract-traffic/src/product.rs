@@ -28,6 +28,7 @@ pub struct Product {
     follow_ups: BTreeMap<ChangeNo, Rc<Written>>,
     /// What servers wrote for races, once they held a change and all before it.
     reconciled: BTreeMap<ChangeNo, Vec<text::Change>>,
+    carets: [usize; REPLICAS],
     runs: u64,
     has_file: bool,
 }
@@ -147,16 +148,19 @@ impl Engine for Product {
     fn receive(&mut self, peer: Peer, change: ChangeNo) -> Result<(), Refusal> {
         let own = [&self.made[change]].into_iter().chain(self.follow_ups.get(&change)).flat_map(|it| &it.change);
         let mut all = own.chain(self.reconciled.get(&change).into_iter().flatten());
-        all.try_for_each(|change| Rc::make_mut(&mut self.replicas[peer]).receive(change).map(drop)).map_err(refused)
+        all.try_for_each(|change| take_in(&mut self.replicas[peer], &mut self.carets[peer], change))
     }
 
     fn reconcile(&mut self, peers: Range<Peer>) -> Result<(), Refusal> {
         let mut changes = Vec::new();
-        for replica in self.replicas[peers.clone()].iter_mut().map(Rc::make_mut) {
-            changes.extend(std::iter::from_fn(|| replica.reconcile()).filter_map(|written| written.change));
+        for peer in peers.clone() {
+            while let Some(written) = Rc::make_mut(&mut self.replicas[peer]).reconcile() {
+                move_caret(&mut self.carets[peer], &written.patches);
+                changes.extend(written.change);
+            }
         }
-        for replica in self.replicas[peers].iter_mut().map(Rc::make_mut) {
-            changes.iter().try_for_each(|change| replica.receive(change).map(drop)).map_err(refused)?;
+        for peer in peers {
+            changes.iter().try_for_each(|change| take_in(&mut self.replicas[peer], &mut self.carets[peer], change))?;
         }
         if !changes.is_empty() {
             self.reconciled.entry(self.made.len() - 1).or_default().extend(changes);
@@ -171,6 +175,14 @@ impl Engine for Product {
     fn is_adjusted(&self, peer: Peer, change: ChangeNo) -> Option<bool> {
         let has_let_go = self.follow_ups.get(&change).is_some_and(|written| !written.patches.is_empty());
         Some(has_let_go || self.replicas[peer].is_adjusted(&self.made[change].id))
+    }
+
+    fn set_caret(&mut self, peer: Peer, at: usize) {
+        self.carets[peer] = at;
+    }
+
+    fn caret(&self, peer: Peer) -> Option<usize> {
+        Some(self.carets[peer])
     }
 
     fn text(&self, peer: Peer) -> String {
@@ -217,6 +229,23 @@ impl Engine for Product {
             }));
         }
         all
+    }
+}
+
+fn take_in(replica: &mut Rc<Document>, caret: &mut usize, change: &text::Change) -> Result<(), Refusal> {
+    if let text::Received::Applied(patches) = Rc::make_mut(replica).receive(change).map_err(refused)? {
+        move_caret(caret, &patches);
+    }
+    Ok(())
+}
+
+/// It stays before what is put at it.
+fn move_caret(caret: &mut usize, patches: &[text::Patch]) {
+    for patch in patches {
+        let (at, end) = (patch.at.chars as usize, (patch.at + patch.delete).chars as usize);
+        if at < *caret {
+            *caret = if *caret < end { at } else { *caret - (end - at) + patch.insert.chars().count() };
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
 use rustc_hash::FxHashSet;
 
 use super::check::{Mark, ends_of_runs, has_sentence, witnesses};
@@ -39,7 +39,8 @@ const HIDDEN_ENDS: u32 = 2 * SENTENCE_CONTEXT;
 /// Something on the page that somebody must have written.
 enum Unit {
     Value(Range<usize>),
-    /// A token, and the place in it at which a value stands against something else, as in `5%Failure`, or a hyphen hangs loose.
+    /// A token, and the place in it at which a value stands against something else, as in `5%Failure`, or a hyphen or a
+    /// number's sign hangs loose.
     Seam(Range<usize>, usize),
 }
 
@@ -60,6 +61,9 @@ fn units(now: &Reading, chars: Range<usize>) -> Vec<Unit> {
         let is_loose = |at: usize| now.chars[at] == '-' && !joins(&now.chars[..=at], &now.chars[at + 1..]);
         let hyphens = token.clone().filter(|&at| token.len() > 1 && is_loose(at)).flat_map(|at| [at, at + 1]);
         units.extend(hyphens.map(|at| Unit::Seam(token.clone(), at)));
+        let is_bare = token.clone().all(|at| !is_letter(now.chars[at]));
+        let signs = token.clone().filter(|&at| is_bare && is_sign_of_number(now.chars[at]));
+        units.extend(signs.map(|at| Unit::Seam(token.clone(), at + usize::from(now.chars[at] != '%'))));
         let from = values.partition_point(|value| value.end <= token.start);
         let edges = values[from..].iter().take_while(|it| it.start < token.end).flat_map(|it| [it.start, it.end]);
         let is_seam = |&at: &usize| token.start < at && at < token.end && now.touches_at(at);
@@ -67,6 +71,11 @@ fn units(now: &Reading, chars: Range<usize>) -> Vec<Unit> {
     }
     units.extend(values.into_iter().map(Unit::Value));
     units
+}
+
+/// Whether a character is part of a value beside a digit, as `$` and `%` are.
+fn is_sign_of_number(c: char) -> bool {
+    !c.is_whitespace() && !matches!(c, '-' | '+' | '\u{2212}') && (joins(&[c], &['0']) || joins(&['0'], &[c]))
 }
 
 impl<'a> Trial<'a> {
@@ -95,6 +104,13 @@ impl<'a> Trial<'a> {
         }
         let edits = self.edits(&with_blanks);
         let mut by = self.racers(&edits);
+        if by.is_empty() {
+            // A soft space that shows may be there for a race just beyond the token.
+            let spaces = window.cells[with_blanks.clone()].iter().filter(|cell| cell.visible && cell.soft);
+            let mut all = Vec::from_iter(spaces.map(|cell| cell.writer).chain(edits.iter().copied()));
+            all.sort_by(|a, b| view.history.by_age(a, b));
+            by = self.racers(&all);
+        }
         if by.is_empty() {
             // A reviewer's choice counts only while it stands, so that its undo leaves no trace.
             let is_stirred = |op: Op| match view.history.chain(op.chain).edits_text {
@@ -265,7 +281,7 @@ impl<'a> Trial<'a> {
             stands(keys[0], true)
                 && !stands(keys[keys.len() - 1], false)
                 && !has_arrived(keys)
-                && !self.runs_into(keys[0], &own)
+                && !self.runs_into(keys[0], &own, || close.clone())
                 && outlasts_others(keys[0])
         };
         bursts.iter().take_while(|_| !is_spent()).any(wrote)
@@ -292,9 +308,8 @@ impl<'a> Trial<'a> {
         let (mut ends, mut open) = (Edits::from_elem(edit, 1), Vec::new());
         for (key, is_blank) in keys.into_iter().take(MOST_KEYS) {
             let goes_on = |before: &Op| open.contains(before) || self.past.saw(edit, *before);
-            let before = history.prev(key).map(|op| Op { seq: history.whole_edits(op.into()).start, ..op });
             let is_row = |&before: &Op| affords(KEY_STEPS) && self.are_in_a_row(before, key, context);
-            let Some(before) = before.filter(goes_on).filter(is_row) else { continue };
+            let Some(before) = self.edit_before(key).filter(goes_on).filter(is_row) else { continue };
             ends.retain(|it| *it != before);
             ends.push(key);
             open.extend((!is_blank).then_some(key));
@@ -302,29 +317,39 @@ impl<'a> Trial<'a> {
         ends
     }
 
-    /// Two backspaces are also if others' letters have since parted what they erased in the `context`.
-    fn are_in_a_row(&self, before: Op, key: Op, context: &Cells) -> bool {
-        let view = self.past.view;
-        let erased = |key: Op| {
-            let is_its =
-                |cell: &&Cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| op == key);
-            let mut cells = self.window.cells[context.clone()].iter().filter(is_its);
-            cells.next().filter(|_| cells.next().is_none() && affords(context.len())).map(|cell| cell.slot)
-        };
-        key_before(view, key).is_some()
-            || erased(key).zip(erased(before)).is_some_and(|(a, b)| view.history.is_row(a, b))
+    fn edit_before(&self, edit: Op) -> Option<Op> {
+        let history = self.past.view.history;
+        history.prev(edit).map(|op| Op { seq: history.whole_edits(op.into()).start, ..op })
     }
 
-    /// Whether a row of keys raced a colleague's letter in some cells. Its typist went on without reading what they made.
-    fn runs_into(&self, last: Op, cells: &Cells) -> bool {
+    /// Two backspaces in the `context` are, also if others' letters have since parted what they erased.
+    fn are_in_a_row(&self, before: Op, key: Op, context: &Cells) -> bool {
+        let view = self.past.view;
+        let erases_one = |key: Op| {
+            let is_its =
+                |cell: &&Cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| op == key);
+            affords(context.len()) && self.window.cells[context.clone()].iter().filter(is_its).count() == 1
+        };
+        key_before(view, key).is_some() || (erases_one(key) && erases_one(before))
+    }
+
+    /// Whether a row of keys raced a colleague's letter in a `word`, or its blank raced their work beside that. Its typist
+    /// went on without reading what they made.
+    fn runs_into(&self, last: Op, word: &Cells, beside: impl Fn() -> Vec<Op>) -> bool {
         let (view, history) = (self.past.view, self.past.view.history);
-        let shown = self.window.cells[cells.clone()].iter().filter(|cell| cell.visible && !cell.soft);
+        let shown = self.window.cells[word.clone()].iter().filter(|cell| cell.visible && !cell.soft);
         let is_others = |op: &Op| history.chain(op.chain).run != history.chain(last.chain).run;
         let others = Vec::from_iter(shown.map(|cell| cell.writer).filter(is_others));
-        let types_blank = |key: Op| history.written(key.into()).each().any(|slot| history.char(slot).is_whitespace());
-        let row = std::iter::successors(Some(last), |&key| (!types_blank(key)).then(|| key_before(view, key))?);
+        let types_blank = |key: Op| {
+            history.written(key.into()).each().next_back().is_some_and(|slot| history.char(slot).is_whitespace())
+        };
+        let raced = |key: Op, op: Op| !self.past.includes(key, op) && !self.past.includes(op, key);
+        // Hidden text may lie between a word and the blank that was typed before it.
+        let blank = self.window.cells[..word.start].iter().rfind(|cell| cell.visible).map(|cell| cell.writer);
+        let before = |key: Op| key_before(view, key).or(blank.filter(|&it| self.edit_before(key) == Some(it)));
+        let row = std::iter::successors(Some(last), |&key| (!types_blank(key)).then(|| before(key))?);
         let mut row = row.take(MOST_KEYS).take_while(|_| !others.is_empty() && affords(KEY_STEPS));
-        row.any(|key| others.iter().any(|&op| !self.past.includes(key, op) && !self.past.includes(op, key)))
+        row.any(|key| if types_blank(key) { beside() } else { others.clone() }.iter().any(|&op| raced(key, op)))
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may

@@ -134,7 +134,10 @@ pub(super) fn own_mending(sight: Sight, window: &Window, edit: Op) -> Option<(Ta
     let erasure = sight.markers(old.marks, old.slot.n, MarkKind::Delete).find(|&op| sight.is_erasure(op))?;
     let is_same = old.char == cells[typed].char && is_letter(old.char) && is_letter(cells[left].char);
     let returns = || sight.view.shows_if(old.slot, old.marks, |kind, op| op != erasure && sight.view.acts(kind, op));
-    let is_parted = between.any(|cell| cell.state == State::Taken);
+    let went_first = |cell: &Cell| {
+        sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.clock(op) < sight.clock(erasure))
+    };
+    let is_parted = between.any(|cell| cell.state == State::Taken && went_first(cell));
     (is_same && is_parted && sight.is_own(erasure.chain) && !sight.deletes(edit) && returns()).then(|| {
         let edits = Ops::normalize([erasure, edit].map(Ops::from));
         (Target { run: sight.run, edits, own: true }, Operation::with([Aside::Upkeep.effect()]))

@@ -50,11 +50,8 @@ impl<'a> Audit<'a> {
         let scene = Scene::new(ledger, view);
         let (written, formed): (Vec<_>, _) =
             ledger.read(text, view).into_iter().partition(|it| ledger.writings(&it.spelling, view).next().is_some());
-        let stands = |letter: LetterId| {
-            let letter = &ledger.letters[letter];
-            letter.writer.is_none_or(|act| has(scene.live, act)) && letter.removers & scene.live == 0
-        };
-        let counts = |letter: &LetterId| ledger.letters[*letter].char.is_alphanumeric();
+        let stands = |letter: LetterId| ledger.letters[letter].stands(scene.live);
+        let counts = |&it: &LetterId| ledger.letters[it].char.is_alphanumeric() && !ledger.letters[it].is_retyped;
         let mut places: BTreeMap<&str, Vec<Range<usize>>> = BTreeMap::new();
         written.iter().for_each(|shown| places.entry(&shown.spelling).or_default().push(shown.range.clone()));
 

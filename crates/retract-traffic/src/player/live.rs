@@ -174,6 +174,7 @@ impl Player {
 
         pair.iter_mut().zip(unsure).for_each(|(typist, unsure)| typist.saw_either_length = unsure);
         let mut heard = [0; 2];
+        pair.iter().for_each(|typist| self.peers.engine.set_caret(typist.peer(), typist.end()));
         for turn in turns.chars().cycle() {
             if !pair.iter().any(Typist::has_keys) {
                 break;
@@ -190,6 +191,7 @@ impl Player {
                     wanted.remove(caret);
                 }
                 self.expect(pair[who].peer(), &wanted)?;
+                self.peers.engine.set_caret(pair[who].peer(), caret);
             }
             // From the text alone, neither could tell their own keys from the other's if those are the same.
             let are_alike = lags && !pair[0].stretch().is_empty() && is_one_spot && {
@@ -247,7 +249,10 @@ impl Player {
             if meant == page {
                 return Some((carets[index], Some(usize::MAX)));
             }
-            follow(&meant, carets[index], pair[who].stretch(), page)
+            // The text alone does not tell one typist's space from the other's.
+            let kept = self.peers.engine.caret(pair[who].peer()).filter(|_| pair[0].peer() != pair[1].peer());
+            let kept = kept.filter(|&at| page.get(..at).is_some_and(|it| it.ends_with(pair[who].stretch())));
+            kept.map(|at| (at, None)).or_else(|| follow(&meant, carets[index], pair[who].stretch(), page))
         });
         let best = places.reduce(|best, next| if next.1 > best.1 { next } else { best });
         let lost = || format!("{} has lost {}", pair[who].name, quoted(&spell(pair[who].stretch())));
