@@ -11,7 +11,7 @@ use super::choices::overlaps;
 use super::formed::{CONTEXT, SENTENCE_CONTEXT, Trial};
 use super::lens::Past;
 use super::meter::{affords, spend};
-use super::scene::{Scene, Scope};
+use super::scene::{Scene, Scope, Touched};
 use crate::checkout::{Form, Fragment, MarkKind, OpSet, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, Slot, Slots};
 use crate::{Anchor, AnchorRange, Document, Error, RunId, Side, Size, Version};
@@ -79,7 +79,10 @@ impl Document {
                 start: cut.seq,
                 end: view.history.chain(cut.chain).next_seq,
             });
-            ranges.extend(Scope::of(view, since).touched(view).iter().map(|one| one.at.chars..one.end()));
+            // A key can also show that a word near it was only half typed.
+            let near =
+                |one: &Touched| one.at.chars.saturating_sub(VALUE_CONTEXT as u32)..one.end() + VALUE_CONTEXT as u32;
+            ranges.extend(Scope::of(view, since).touched(view).iter().map(near));
         }
         let sieve = Sieve::new(Past::new(self.view()), None, self.view().stirred());
         Ok(ranges.into_iter().flat_map(|range| sieve.marks(range)).collect())

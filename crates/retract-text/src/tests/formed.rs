@@ -19,6 +19,8 @@ fn a_race_is_marked_where_it_forms_a_value_with_a_space_or_a_loose_hyphen() {
         ("Pay[ |-]137", "[Pay |]", "-137"),
         ("Pay[ 137 |-]in", "[Pay 137 |]", "-in"),
         ("advance[|d]", "[in advance|]", "d"),
+        ("137[|%]", "[137|]", "%"),
+        ("[|$]137", "[137|]", "$"),
     ] {
         let (mut here, agent, lawyer) = story("Pay 137 in advance now.", &[], &[]);
         let mut there = here.clone();
@@ -50,6 +52,18 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
         here.settle(plan, &fresh("settler"), None).unwrap();
     }
     assert_eq!(here.places(), Default::default());
+}
+
+#[test]
+fn a_typist_who_goes_on_after_a_race_has_not_written_what_it_formed() {
+    let (mut here, agent, lawyer) = story("Pay 137 now.", &[], &[]);
+    let mut there = here.clone();
+    here.splice(agent, 5, 0, "4");
+    there.splice(lawyer, 7, 0, ",");
+    there.splice(lawyer, 8, 0, "0");
+    here.pull(&there);
+    (10..12).for_each(|at| _ = here.splice(lawyer, at, 0, "0"));
+    assert_eq!(merged(&here), ["1437,000"]);
 }
 
 #[test]
