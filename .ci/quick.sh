@@ -7,7 +7,6 @@ has_changed() {
 }
 
 quick_clippy() {
-    yield_cores
     cargo fmt --all --check
     # A build folder serves one cargo at a time.
     cargo clippy --locked --workspace --all-targets --quiet --target-dir target/style -- -D warnings

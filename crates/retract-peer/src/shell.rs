@@ -9,7 +9,7 @@ use axum::http::Request;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use retract_service::live::Socket;
-use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Task};
+use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Share, Task};
 use retract_sync::{Action, Node, PeerId};
 use tokio::sync::{Notify, oneshot};
 
@@ -81,14 +81,12 @@ impl Host for Tokio {
         Box::pin(tokio::task::yield_now())
     }
 
-    fn off_loop(&self, is_urgent: bool, work: Box<dyn FnOnce() + Send>) -> Task {
-        if !is_urgent {
-            return Box::pin(on_worker(work));
+    fn off_loop(&self, share: Share, work: Box<dyn FnOnce() + Send>) -> Task {
+        match share {
+            Share::Equal => Box::pin(on_own_thread(0, work)),
+            Share::Third => Box::pin(on_own_thread(5, work)),
+            Share::Tenth => Box::pin(on_worker(work)),
         }
-        Box::pin(on_urgent_thread(|| {
-            crate::peer::take_short_slices(0);
-            work()
-        }))
     }
 
     fn workers(&self) -> usize {
@@ -133,10 +131,13 @@ impl Host for Tokio {
     }
 }
 
-/// At the event loop's priority, which a worker cannot get back.
-async fn on_urgent_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+/// At a priority that is `nicer` than the event loop's by less than a worker's, which cannot rise again.
+async fn on_own_thread<T: Send + 'static>(nicer: i32, work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, result) = oneshot::channel();
-    let run = move || drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+    let run = move || {
+        crate::peer::take_short_slices(nicer);
+        drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+    };
     std::thread::Builder::new().name("urgent".into()).spawn(run).expect("the system can start a thread");
     result.await.expect("the thread always answers").unwrap_or_else(|panic| resume_unwind(panic))
 }

@@ -213,7 +213,7 @@ impl Core {
         worker: Worker,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        worker.run(|is_urgent, work| self.host().off_loop(is_urgent, work), work).await
+        worker.run(|share, work| self.host().off_loop(share, work), work).await
     }
 
     /// Gives those who wait for the event loop their turns, for as long as the peer runs.

@@ -16,7 +16,7 @@ use super::Api;
 use super::failure::{Failure, Result};
 use super::message::{FromRequestParts, IntoResponse, Response, payload};
 use super::router::LastName;
-use super::schedule::{Party, Worker, room};
+use super::schedule::{Demand, Party, Worker, room};
 use crate::access::{Claims, Kind};
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
@@ -120,13 +120,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// For a job that may take so many `bytes`.
-    pub(crate) async fn worker(self, api: &Api, bytes: usize) -> Result<Worker> {
+    pub(crate) async fn worker(self, api: &Api, demand: Demand) -> Result<Worker> {
         let schedule = api.core.schedule();
         if self.may_be_refused {
-            schedule.worker_or_refuse(self.party, bytes).await
+            schedule.worker_or_refuse(self.party, demand).await
         } else {
-            Ok(schedule.worker(self.party, bytes).await)
+            Ok(schedule.worker(self.party, demand).await)
         }
     }
 
@@ -136,7 +135,7 @@ impl Admission {
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        api.off_loop(self.worker(api, bytes).await?, work).await
+        api.off_loop(self.worker(api, bytes.into()).await?, work).await
     }
 
     /// The same for work that finds out how much memory it takes. If that is not free, it queues and starts again.

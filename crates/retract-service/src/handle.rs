@@ -13,7 +13,7 @@ use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
 use super::pace::Held;
-use super::schedule::{Worker, room};
+use super::schedule::{Demand, Worker, room};
 use super::{Api, Forwarded, relay, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
@@ -38,8 +38,8 @@ pub struct Handle {
     pub(crate) sender: Sender,
     /// It is that of a socket which has had its welcome.
     pub(crate) is_seated: bool,
-    /// Each of its jobs on a copy reserves at least so much.
-    pub(crate) job_bytes: usize,
+    /// The least that each of its jobs on a copy asks for.
+    pub(crate) job: Demand,
     admission: Admission,
     request: Arc<Request>,
 }
@@ -69,7 +69,7 @@ impl Handle {
             stale: read.stale,
             sender: Sender::Client(Try::First),
             is_seated: false,
-            job_bytes: 0,
+            job: Demand::default(),
             admission: Admission { party: account.party(), may_be_refused: false },
             request,
         };
@@ -195,14 +195,14 @@ impl Handle {
         Admission { may_be_refused, ..self.admission }
     }
 
-    async fn worker(&self, bytes: usize) -> Result<Worker> {
-        Box::pin(self.admission().worker(&self.api, bytes)).await
+    async fn worker(&self, demand: Demand) -> Result<Worker> {
+        Box::pin(self.admission().worker(&self.api, demand)).await
     }
 
     /// For a job that copies the document, and takes at least so many `bytes`.
     async fn worker_for_copy(&self, bytes: usize) -> Result<Worker> {
         let copies = self.read(|document| Ok(DOCUMENT_COPIES * document.memory_bytes())).await?;
-        self.worker(bytes.max(copies).max(self.job_bytes)).await
+        self.worker(Demand { bytes: bytes.max(copies).max(self.job.bytes), ..self.job }).await
     }
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
@@ -214,7 +214,7 @@ impl Handle {
         if bytes < SMALL_TEXT {
             Ok(retract_sync::contain(work)?)
         } else {
-            self.api.off_loop(self.worker(bytes.saturating_mul(TEXT_COPIES)).await?, work).await
+            self.api.off_loop(self.worker(bytes.saturating_mul(TEXT_COPIES).into()).await?, work).await
         }
     }
 

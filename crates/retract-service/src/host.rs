@@ -64,8 +64,8 @@ pub trait Host: Send + Sync {
     /// Lets other tasks and the sockets have their turn.
     fn yield_now(&self) -> Task;
 
-    /// Runs `work` where it does not hold up the event loop. Work that is not urgent may starve on a busy machine.
-    fn off_loop(&self, is_urgent: bool, work: Box<dyn FnOnce() + Send>) -> Task;
+    /// Runs `work` where it does not hold up the event loop.
+    fn off_loop(&self, share: crate::Share, work: Box<dyn FnOnce() + Send>) -> Task;
 
     /// How many threads of [`Self::off_loop`] should be busy with short jobs at once.
     fn workers(&self) -> usize;

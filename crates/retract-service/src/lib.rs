@@ -70,7 +70,7 @@ use self::pace::Pace;
 pub use self::resolve::check_edits;
 pub use self::router::{Pattern, Service, no_such_route};
 pub use self::routes::openapi;
-pub use self::schedule::{Party, Pressure, Rank, Schedule};
+pub use self::schedule::{Party, Pressure, Rank, Schedule, Share};
 use self::texts::Texts;
 pub use self::word::page_of;
 

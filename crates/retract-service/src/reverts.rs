@@ -37,7 +37,7 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
         deletes.then(|| rights::require_deleting_corrections(&handle.caller)).transpose()?;
     }
     if deletes {
-        handle.job_bytes = handle.read(|document| Ok(document.bytes_for_original())).await?;
+        handle.job.bytes = handle.read(|document| Ok(document.bytes_for_original())).await?;
     }
     let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
     let seen = previewed.clone().filter(|_| request.contested != Choice::Exact || !request.choices.is_empty());

@@ -191,6 +191,8 @@ pub async fn draft_on_copy(
         Ok(is_new.then(|| destined(node, now, doc, &writer, edit)))
     };
     let Some(run) = handle.with(choose_run).await? else { return Ok(guard.without_change()) };
+    let mut handle = handle.clone();
+    handle.job.is_long = edit.steps.len() > FEW_STEPS;
     let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit, modelled));
     let make = move |copy: &mut Document| {
         let (run, opening) = match run {

@@ -17,7 +17,7 @@ use futures_util::StreamExt;
 use http::StatusCode;
 use http::request::Parts;
 use retract_service::live::{Frames, Intake, Reading, Socket, Writing};
-use retract_service::{Clock, Core, Failure, ForwardError, Host, IntoResponse, Repeat, Response, Task};
+use retract_service::{Clock, Core, Failure, ForwardError, Host, IntoResponse, Repeat, Response, Share, Task};
 use retract_sync::{Action, Node, PeerId, Time};
 
 use crate::errands::Errand;
@@ -81,7 +81,7 @@ impl Host for Mailbox {
         Box::pin(async { ended.await.unwrap_or(()) })
     }
 
-    fn off_loop(&self, _: bool, work: Box<dyn FnOnce() + Send>) -> Task {
+    fn off_loop(&self, _: Share, work: Box<dyn FnOnce() + Send>) -> Task {
         let (end, ended) = oneshot::channel::<()>();
         self.leave(Effect::OffLoop(Box::new(|| drop((work(), end)))));
         Box::pin(async { ended.await.unwrap_or(()) })

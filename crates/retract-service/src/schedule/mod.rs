@@ -80,11 +80,32 @@ impl Rank {
     fn jobs_per_author(self) -> usize {
         if self == Self::Agent { 1 } else { 2 }
     }
+}
 
-    /// Its jobs compete with the event loop for a core. The others get what is left.
-    fn is_urgent(self) -> bool {
-        self < Self::Agent
+/// What is known of a job off the event loop before it starts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    /// The memory that it may take.
+    pub bytes: usize,
+    /// It is sure to take much longer than [`LONG_JOB`].
+    pub is_long: bool,
+}
+
+impl From<usize> for Demand {
+    fn from(bytes: usize) -> Self {
+        Self { bytes, is_long: false }
     }
+}
+
+/// What a job gets of a core that the event loop wants too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Share {
+    /// As much as the loop.
+    Equal,
+    /// A third of that.
+    Third,
+    /// A tenth of that.
+    Tenth,
 }
 
 /// Whom a piece of work is for.
@@ -134,7 +155,7 @@ struct State {
 impl State {
     fn ticket(&mut self, party: Party, stage: Stage) -> Ticket {
         self.tickets += 1;
-        Ticket { number: self.tickets, party, stage, bytes: 0 }
+        Ticket { number: self.tickets, party, stage, demand: Demand::default() }
     }
 
     /// A request that is refused a worker has used the loop in vain. So while many agents wait for one, no more begin.
@@ -250,23 +271,23 @@ impl Schedule {
         }
     }
 
-    /// Waits for a turn at work off the loop that may take so many `bytes`, however long.
-    pub(crate) async fn worker(&self, party: Party, bytes: usize) -> Worker {
-        self.worker_at(party, Stage::Begun, bytes).await
+    /// Waits for a turn at work off the loop, however long.
+    pub(crate) async fn worker(&self, party: Party, demand: impl Into<Demand>) -> Worker {
+        self.worker_at(party, Stage::Begun, demand.into()).await
     }
 
     /// The same for a request that has done nothing yet which a refusal would leave behind.
-    pub(crate) async fn worker_or_refuse(&self, party: Party, bytes: usize) -> Result<Worker> {
-        let worker = self.worker_at(party, Stage::New, bytes);
+    pub(crate) async fn worker_or_refuse(&self, party: Party, demand: Demand) -> Result<Worker> {
+        let (worker, bytes) = (self.worker_at(party, Stage::New, demand), demand.bytes);
         let longest = if bytes > workers::LARGE_BYTES { LONGEST_WAIT_IF_LARGE } else { LONGEST_WAIT };
         self.or_refuse(party.rank, longest, worker, |state| state.workers.queues_for(bytes)).await
     }
 
-    async fn worker_at(&self, party: Party, stage: Stage, bytes: usize) -> Worker {
+    async fn worker_at(&self, party: Party, stage: Stage, demand: Demand) -> Worker {
         let (ticket, called) = {
             let mut state = self.state();
-            let ticket = Ticket { bytes, ..state.ticket(party, stage) };
-            let called = state.workers.queues_for(bytes).of_mut(party.rank, stage).join(ticket, false);
+            let ticket = Ticket { demand, ..state.ticket(party, stage) };
+            let called = state.workers.queues_for(demand.bytes).of_mut(party.rank, stage).join(ticket, false);
             state.fill_workers();
             (ticket, called)
         };
@@ -337,11 +358,20 @@ pub struct Worker {
 }
 
 impl Worker {
+    /// Several short jobs of agents run at once, and together get about what one long one does.
+    fn share(&self) -> Share {
+        match self.ticket {
+            Ticket { party, .. } if party.rank < Rank::Agent => Share::Equal,
+            Ticket { demand, .. } if demand.is_long => Share::Third,
+            _ => Share::Tenth,
+        }
+    }
+
     /// `start` is [`Host::off_loop`](crate::Host::off_loop). The other thread holds the turn, since it goes on even if this
     /// future is dropped.
     pub(crate) async fn run<T: Send + 'static>(
         self,
-        start: impl FnOnce(bool, Box<dyn FnOnce() + Send>) -> Task,
+        start: impl FnOnce(Share, Box<dyn FnOnce() + Send>) -> Task,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         /// Nobody times a job whose caller has left, so that counts as long too.
@@ -356,7 +386,7 @@ impl Worker {
         let (short, (done, result)) = (Short(self.schedule.clone(), self.ticket), oneshot::channel());
         let (schedule, ticket) = (self.schedule.clone(), self.ticket);
         let work = move || room::enter(schedule, ticket, work);
-        let mut job = start(self.ticket.party.rank.is_urgent(), Box::new(move || drop((done.send(work()), self))));
+        let mut job = start(self.share(), Box::new(move || drop((done.send(work()), self))));
         if short.0.0.clock.within(LONG_JOB, &mut job).await.is_none() {
             drop(short);
             job.await;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures_channel::oneshot;
 use rustc_hash::FxHashMap;
 
-use super::{Party, Rank};
+use super::{Demand, Party, Rank};
 
 /// Work that has begun goes first, since it holds memory and has been paid for in part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,8 +24,8 @@ pub(super) struct Ticket {
     pub number: u64,
     pub party: Party,
     pub stage: Stage,
-    /// The memory that its job may take.
-    pub bytes: usize,
+    /// Of its job.
+    pub demand: Demand,
 }
 
 #[derive(Default)]

@@ -168,6 +168,25 @@ fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
 }
 
 #[test]
+fn jobs_that_are_known_to_be_long_take_turns_with_a_sure_share_and_hold_up_no_short_one() {
+    let Loop { schedule, .. } = Loop::new();
+    let worker =
+        |rank, author, is_long| Box::pin(schedule.worker(Party { rank, author }, Demand { bytes: 0, is_long }));
+    let first = worker(Rank::Agent, 1, true).now_or_never().unwrap();
+    let [mut second, mut third] = [2, 3].map(|author| worker(Rank::Agent, author, true));
+    assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
+    let [short, persons] =
+        [worker(Rank::Agent, 4, false), worker(Rank::Person, 5, true)].map(|it| it.now_or_never().unwrap());
+    assert_eq!([&first, &short, &persons].map(Worker::share), [Share::Third, Share::Tenth, Share::Equal]);
+
+    drop((first, short, persons));
+    let second = second.now_or_never().unwrap();
+    assert!((&mut third).now_or_never().is_none());
+    drop(second);
+    assert!(third.now_or_never().is_some());
+}
+
+#[test]
 fn large_jobs_take_turns_and_hold_up_neither_small_ones_nor_a_persons_revert() {
     let Loop { schedule, .. } = Loop::new();
     let worker = |rank, author, bytes| Box::pin(schedule.worker(Party { rank, author }, bytes));
@@ -192,7 +211,7 @@ fn large_jobs_take_turns_and_hold_up_neither_small_ones_nor_a_persons_revert() {
 fn no_agent_begins_while_many_wait_for_a_worker() {
     let mut peer = Loop::new();
     let schedule = peer.schedule.clone();
-    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }, 0));
+    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }, 0.into()));
     let busy = [1, 2].map(|author| worker(author).now_or_never().unwrap());
     let mut waiting = Vec::from_iter((3..3 + CROWD as u64).map(worker));
     assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));

@@ -4,9 +4,12 @@
 //! up its worker and goes on beside the others, and short jobs need not wait for its end.
 //!
 //! Each job says how much memory it may take. *Large* ones have queues of their own, and run one at a time.
+//!
+//! Sharing a core slows every job, until none ends before its caller gives up. So those that are *known* to be long take
+//! turns instead, and leave a worker to the rest.
 
 use super::queues::{Queues, Stage, Ticket};
-use super::{Party, Rank};
+use super::{Demand, Party, Rank};
 
 /// Each job may hold a copy of a document, so a rank has only so many more jobs than there are workers.
 const LONG_JOBS: usize = 2;
@@ -35,12 +38,12 @@ fn fits(ticket: Ticket, running: &[Job]) -> bool {
     // A person's revert waits for nothing but other reverts.
     let counts = |it: &Ticket| it.number != ticket.number && (rank != Rank::Revert || it.party.rank == rank);
     let mut others = running.iter().map(|job| job.ticket).filter(counts);
-    if ticket.bytes > LARGE_BYTES {
-        return others.all(|other| other.bytes <= LARGE_BYTES);
+    if ticket.demand.bytes > LARGE_BYTES {
+        return others.all(|other| other.demand.bytes <= LARGE_BYTES);
     }
-    let mut sharing = others.filter(|other| (FEW_BYTES..=LARGE_BYTES).contains(&other.bytes));
-    ticket.bytes < FEW_BYTES
-        || ticket.bytes + sharing.clone().map(|other| other.bytes).sum::<usize>() <= SHARED_BYTES
+    let mut sharing = others.filter(|other| (FEW_BYTES..=LARGE_BYTES).contains(&other.demand.bytes));
+    ticket.demand.bytes < FEW_BYTES
+        || ticket.demand.bytes + sharing.clone().map(|other| other.demand.bytes).sum::<usize>() <= SHARED_BYTES
         || sharing.all(|other| other.party.rank != rank)
 }
 
@@ -66,11 +69,13 @@ impl Workers {
                     let has_room = (count(&|job| !job.is_long) < *width
                         || count(&|job| in_rank(job) && !job.is_long) == 0)
                         && count(&in_rank) < *width + LONG_JOBS;
+                    let has_turn = count(&|job| in_rank(job) && job.ticket.demand.is_long) < (*width - 1).max(1);
                     let may_go = |ticket: Ticket| {
                         let author = ticket.party.author;
                         // Those who have the workers may be waiting for the peer to load their documents.
                         (has_room || author == Party::PEER)
                             && count(&|job| in_rank(job) && job.ticket.party.author == author) < rank.jobs_per_author()
+                            && (has_turn || !ticket.demand.is_long)
                             && fits(ticket, running)
                     };
                     let Some(ticket) = queue.call(may_go) else { break };
@@ -82,12 +87,12 @@ impl Workers {
 
     /// Lets a running job take so many bytes, if there is room for them.
     pub fn grow(&mut self, ticket: Ticket, bytes: usize) -> bool {
-        let has_room = fits(Ticket { bytes, ..ticket }, &self.running);
+        let has_room = fits(Ticket { demand: Demand { bytes, ..ticket.demand }, ..ticket }, &self.running);
         let job = self.running.iter_mut().find(|job| job.ticket.number == ticket.number).expect("it is running");
         if has_room {
-            job.ticket.bytes = job.ticket.bytes.max(bytes);
+            job.ticket.demand.bytes = job.ticket.demand.bytes.max(bytes);
         }
-        job.ticket.bytes >= bytes
+        job.ticket.demand.bytes >= bytes
     }
 
     pub fn mark_long(&mut self, ticket: Ticket) {
@@ -96,7 +101,7 @@ impl Workers {
 
     /// Its job has ended, or it no longer waits.
     pub fn leave(&mut self, ticket: Ticket) {
-        self.queues_for(ticket.bytes).of_mut(ticket.party.rank, ticket.stage).leave(ticket);
+        self.queues_for(ticket.demand.bytes).of_mut(ticket.party.rank, ticket.stage).leave(ticket);
         self.running.retain(|job| job.ticket.number != ticket.number);
     }
 }
