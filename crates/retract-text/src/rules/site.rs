@@ -290,6 +290,13 @@ impl<'a> Site<'a> {
         Some(from(true)).filter(|&width| width > 0).unwrap_or_else(|| from(false))
     }
 
+    /// The last slot on one side that went with a part, if the run deleted it.
+    fn end_of_cut(&self, part: &Part, forward: bool) -> Option<Slot> {
+        let cut = part.touch.filter(|touch| !touch.wrote)?.op;
+        let mut slots = self.sight.view.history.effects(cut).iter().filter_map(deleted);
+        if forward { slots.next_back().map(Slots::last) } else { slots.next().map(Slots::first) }
+    }
+
     /// Adds the parts on one side. Two pieces of the run's work are one spot if nothing stood between them when the later
     /// was made, whatever others have put there since. A row goes on over a bridge while each spot has words of the run's.
     fn extend(&mut self, from: Point, forward: bool, mut has_row: bool, most_breaks: u32) {
@@ -297,7 +304,7 @@ impl<'a> Site<'a> {
         // The parts up to `sure` belong to the site. Those up to `tied` do if more of the run's words follow.
         let (mut sure, mut tied, mut tied_at) = (self.parts.len(), self.parts.len(), 0);
         let (mut shown, mut firm, mut stands) = (0, 0, self.parts.iter().any(|part| self.stands(part)));
-        let mut is_enough = false;
+        let (mut is_enough, mut cut_end) = (false, None);
         let run = self.run;
         let walk = sight.walk_on(from, forward).flat_map(|(stretch, breaks, goes_on)| {
             let pieces = sight.parted(stretch, run, forward).into_iter().enumerate();
@@ -308,6 +315,11 @@ impl<'a> Site<'a> {
                 break;
             }
             let part = self.part(stretch);
+            // However much hidden text has piled up inside one cut, all of the cut is of one site.
+            if cut_end.is_some() && breaks <= most_breaks {
+                tied_at = breaks;
+            }
+            cut_end = self.end_of_cut(&part, forward).or(cut_end).filter(|&end| stretch.slots.overlap(end.into()) == 0);
             let Some(began) = self.began(&part) else {
                 if stretch.visible {
                     (shown, firm) =

@@ -216,11 +216,14 @@ impl Site {
 }
 
 #[cfg(test)]
+mod aged;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
     fn prose() -> Prose {
-        Prose::of(include_str!("../../../../docs/reverts.md")).unwrap()
+        Prose::of(include_str!("../../../../../docs/reverts.md")).unwrap()
     }
 
     #[test]
