@@ -84,7 +84,7 @@ impl Host for Tokio {
     fn off_loop(&self, share: Share, work: Box<dyn FnOnce() + Send>) -> Task {
         match share {
             Share::Equal => Box::pin(on_own_thread(0, work)),
-            Share::Third => Box::pin(on_own_thread(5, work)),
+            Share::Half => Box::pin(on_own_thread(3, work)),
             Share::Tenth => Box::pin(on_worker(work)),
         }
     }

@@ -117,13 +117,15 @@ impl FromRequestParts for Caller {
 pub struct Admission {
     pub party: Party,
     pub may_be_refused: bool,
+    /// For its first turn on the event loop.
+    pub waited: std::time::Duration,
 }
 
 impl Admission {
     pub(crate) async fn worker(self, api: &Api, demand: Demand) -> Result<Worker> {
         let schedule = api.core.schedule();
         if self.may_be_refused {
-            schedule.worker_or_refuse(self.party, demand).await
+            schedule.worker_or_refuse(self.party, demand, self.waited).await
         } else {
             Ok(schedule.worker(self.party, demand).await)
         }

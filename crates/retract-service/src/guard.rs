@@ -68,7 +68,9 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         _ => account.party(),
     };
     let (bytes, may_be_refused) = (body.len(), route.precedence == Precedence::Usual);
+    let arrived = api.core.clock().elapsed();
     let answer = async {
+        let waited = api.core.clock().elapsed() - arrived;
         check_values(&body)?;
         // The caller's turn and the body can both be long in coming.
         api.core.recheck(&caller.0)?;
@@ -85,7 +87,7 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
             return Ok(response);
         }
         parts.extensions.insert(caller.clone());
-        parts.extensions.insert(Admission { party, may_be_refused });
+        parts.extensions.insert(Admission { party, may_be_refused, waited });
         parts.extensions.insert(RawBody(body));
         let is_read = parts.method == Method::GET;
         let response = match ((route.handler)(api.clone(), parts).await, write) {

@@ -70,7 +70,7 @@ impl Handle {
             sender: Sender::Client(Try::First),
             is_seated: false,
             job: Demand::default(),
-            admission: Admission { party: account.party(), may_be_refused: false },
+            admission: Admission { party: account.party(), may_be_refused: false, waited: Default::default() },
             request,
         };
         if !handle.caller.covers(doc) {

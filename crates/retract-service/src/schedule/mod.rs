@@ -102,8 +102,8 @@ impl From<usize> for Demand {
 pub enum Share {
     /// As much as the loop.
     Equal,
-    /// A third of that.
-    Third,
+    /// Half of that.
+    Half,
     /// A tenth of that.
     Tenth,
 }
@@ -276,10 +276,11 @@ impl Schedule {
         self.worker_at(party, Stage::Begun, demand.into()).await
     }
 
-    /// The same for a request that has done nothing yet which a refusal would leave behind.
-    pub(crate) async fn worker_or_refuse(&self, party: Party, demand: Demand) -> Result<Worker> {
+    /// The same for a request that has done nothing yet which a refusal would leave behind. It has `waited` for the loop.
+    pub(crate) async fn worker_or_refuse(&self, party: Party, demand: Demand, waited: Duration) -> Result<Worker> {
         let (worker, bytes) = (self.worker_at(party, Stage::New, demand), demand.bytes);
         let longest = if bytes > workers::LARGE_BYTES { LONGEST_WAIT_IF_LARGE } else { LONGEST_WAIT };
+        let longest = longest.saturating_sub(waited);
         self.or_refuse(party.rank, longest, worker, |state| state.workers.queues_for(bytes)).await
     }
 
@@ -362,7 +363,7 @@ impl Worker {
     fn share(&self) -> Share {
         match self.ticket {
             Ticket { party, .. } if party.rank < Rank::Agent => Share::Equal,
-            Ticket { demand, .. } if demand.is_long => Share::Third,
+            Ticket { demand, .. } if demand.is_long => Share::Half,
             _ => Share::Tenth,
         }
     }

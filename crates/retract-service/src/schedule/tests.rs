@@ -177,13 +177,25 @@ fn jobs_that_are_known_to_be_long_take_turns_with_a_sure_share_and_hold_up_no_sh
     assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
     let [short, persons] =
         [worker(Rank::Agent, 4, false), worker(Rank::Person, 5, true)].map(|it| it.now_or_never().unwrap());
-    assert_eq!([&first, &short, &persons].map(Worker::share), [Share::Third, Share::Tenth, Share::Equal]);
+    assert_eq!([&first, &short, &persons].map(Worker::share), [Share::Half, Share::Tenth, Share::Equal]);
 
     drop((first, short, persons));
     let second = second.now_or_never().unwrap();
     assert!((&mut third).now_or_never().is_none());
     drop(second);
     assert!(third.now_or_never().is_some());
+}
+
+#[test]
+fn the_waits_for_the_loop_and_for_a_worker_have_one_limit() {
+    let Loop { watch, schedule, .. } = Loop::new();
+    let (party, demand) = (|author| Party { rank: Rank::Agent, author }, Demand { bytes: 0, is_long: true });
+    let _running = schedule.worker(party(1), demand).now_or_never().unwrap();
+    let mut second = pin!(schedule.worker_or_refuse(party(2), demand, LONGEST_WAIT - 1_000 * MS));
+    while (&mut second).now_or_never().is_none() {
+        watch.pass(MS);
+    }
+    assert_eq!((watch.elapsed().as_secs(), schedule.pressure().refused), (1, 1));
 }
 
 #[test]
@@ -211,7 +223,8 @@ fn large_jobs_take_turns_and_hold_up_neither_small_ones_nor_a_persons_revert() {
 fn no_agent_begins_while_many_wait_for_a_worker() {
     let mut peer = Loop::new();
     let schedule = peer.schedule.clone();
-    let worker = |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }, 0.into()));
+    let worker =
+        |author| Box::pin(schedule.worker_or_refuse(Party { rank: Rank::Agent, author }, 0.into(), Duration::ZERO));
     let busy = [1, 2].map(|author| worker(author).now_or_never().unwrap());
     let mut waiting = Vec::from_iter((3..3 + CROWD as u64).map(worker));
     assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));
