@@ -318,6 +318,9 @@ fn a_date_is_no_clause() {
         "1. Sache.\n\n{|2. New.\n\n}{2|3}. Frist.\n\n3. Mai bis 4. Juni\n\n{3|4}. Recht.\n",
         "1 Fees\n\nPay.\n\n{|2 New.\n\n}{2|3} Law\n\nOurs.\n\n3 March 2031\n",
         "1. Fees.\n{|2. New.\n}{2|3}. March Payment.\n{3|4}. May end it.\n{4|5}. August Meier GmbH.\n",
+        "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{3|4}. March-in Rights.\n",
+        "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{3|4}. December invoices are due.\n{4|5}. SEP Licensing\n",
+        "1. Sache.\n\n{|2. New.\n\n}{2|3}. Recht.\n\n3. März\n",
     ] {
         let [before, after] = sides(marked);
         assert_eq!(add(&before, Side::After, "1", "New.").unwrap().0, after);

@@ -31,20 +31,37 @@ fn is_year(word: &str) -> bool {
     word.len() == 4 && matches!(word.parse(), Ok(1900..2200))
 }
 
-/// The day, if a month follows it.
-fn day(marker: &Marker) -> Option<u32> {
-    let day = marker.label.parse().ok().filter(|day| (1..=31).contains(day) && !marker.has_word())?;
+/// How much the words after a number make it look like a day.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Look {
+    Number,
+    /// `1. August Miller`
+    Name,
+    /// `3. December invoices`
+    Title,
+    /// `1. Juli:`
+    Month,
+    /// `3 March 2031`
+    Date,
+}
+
+fn look(marker: &Marker) -> Look {
+    if !matches!(marker.label.parse(), Ok(1..=31)) {
+        return Look::Number;
+    }
     let (month, rest) = first_word(marker.rest);
     let (month, next) = (title_key(month), first_word(rest).0);
-    let is_month = match month.parse::<u32>() {
-        Ok(month) => month <= 12 && rest.starts_with('.') && is_year(next),
-        Err(_) if month == "may" => !next.starts_with(char::is_alphabetic),
-        Err(_) => {
-            let is_name = FIRST_NAMES.contains(&&month[..]) && rest.trim_start().starts_with(char::is_uppercase);
-            KNOWN.contains(&month[..]) && !is_name
-        }
-    };
-    is_month.then_some(day)
+    let is_compound = rest.strip_prefix('-').is_some_and(|rest| rest.starts_with(char::is_lowercase));
+    match month.parse::<u32>() {
+        Ok(..=12) if rest.starts_with('.') && is_year(next) => Look::Date,
+        Ok(_) => Look::Number,
+        _ if month == "may" && next.starts_with(char::is_alphabetic) => Look::Number,
+        _ if is_compound || (month != "may" && !KNOWN.contains(&month[..])) => Look::Number,
+        _ if is_year(next) => Look::Date,
+        _ if FIRST_NAMES.contains(&&month[..]) && rest.trim_start().starts_with(char::is_uppercase) => Look::Name,
+        _ if rest.trim_start().starts_with(char::is_alphabetic) => Look::Title,
+        _ => Look::Month,
+    }
 }
 
 /// As in `1. Quartal 2031`, where the number counts the word after it.
@@ -52,28 +69,52 @@ pub(super) fn names_period(marker: &Marker) -> bool {
     is_year(first_word(first_word(marker.rest).1).0)
 }
 
-/// Takes the numbers from the lines that begin with a date. One keeps it if the list that goes on below has no other
-/// member with that number, as for `2. March Payment` between 1 and 3.
+/// A numbered line, among those whose numbers are of one kind.
+struct Entry {
+    line: usize,
+    place: u32,
+    look: Look,
+}
+
+/// Takes the numbers from the lines that begin with a date.
 pub(super) fn without_dates(lines: &mut [Line]) {
-    let (mut above, mut dates) = (FxHashMap::default(), FxHashMap::default());
-    let place = |marker: &Marker| marker.counts().next().filter(|_| !marker.has_word());
+    let mut kinds = FxHashMap::<_, Vec<Entry>>::default();
     for (index, line) in lines.iter_mut().enumerate() {
         line.marker.take_if(|it| matches!(Vec::from_iter(it.label.split('.'))[..], [_, _, year] if is_year(year)));
-        let Some((marker, (kind, place))) = line.marker.as_deref().and_then(|it| Some((it, place(it)?))) else {
-            continue;
-        };
-        match day(marker) {
-            Some(day) => _ = dates.insert(index, above.get(&kind) == Some(&day)),
-            None => _ = above.insert(kind, place),
+        let Some(marker) = line.marker.as_deref().filter(|it| !it.has_word()) else { continue };
+        if let Some((kind, place)) = marker.counts().next() {
+            kinds.entry(kind).or_default().push(Entry { line: index, place, look: look(marker) });
         }
     }
-    let mut below = FxHashMap::default();
-    for (index, line) in lines.iter_mut().enumerate().rev().take_while(|_| !dates.is_empty()) {
-        let Some((kind, place)) = line.marker.as_deref().and_then(place) else { continue };
-        if dates.get(&index).is_some_and(|&is_taken| is_taken || below.get(&kind) != Some(&(place + 1))) {
-            line.marker = None;
-        } else {
-            below.insert(kind, place);
+    for entries in kinds.values() {
+        let rows = Vec::from_iter(entries.chunk_by(|a, b| (a.look == Look::Number) == (b.look == Look::Number)));
+        for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.iter().any(|it| it.look > Look::Name)) {
+            let beside = |index: usize| rows.get(index).copied().unwrap_or_default();
+            dates_in(row, beside(index.wrapping_sub(1)), beside(index + 1))
+                .iter()
+                .for_each(|it| lines[it.line].marker = None);
         }
     }
+}
+
+/// The dates in a row of lines that look like some. The others fill a gap in the list around them, as `2. March Payment`
+/// does between 1 and 3, or carry it on.
+fn dates_in<'a>(mut row: &'a [Entry], above: &[Entry], below: &[Entry]) -> &'a [Entry] {
+    let near = above[above.len().saturating_sub(2)..].iter().chain(below.iter().take(2));
+    let is_in_ones = Vec::from_iter(near).windows(2).any(|pair| pair.iter().all(|it| it.place == 1));
+    if is_in_ones && matches!(row, [Entry { place: 1, look: Look::Title, .. }]) {
+        return &[];
+    }
+    let (mut last, mut next) = (above.last().map(|it| it.place), below.first().map(|it| it.place));
+    while let [rest @ .., one] = row
+        && (next == Some(one.place + 1) && last != Some(one.place))
+    {
+        (row, next) = (rest, Some(one.place));
+    }
+    while let [one, rest @ ..] = row
+        && (one.look <= Look::Title && last == Some(one.place - 1) && next != Some(one.place))
+    {
+        (row, last) = (rest, Some(one.place));
+    }
+    row
 }
