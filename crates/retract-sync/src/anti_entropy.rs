@@ -94,6 +94,8 @@ pub(crate) struct Comparison {
     /// When the last comparison to be completed was begun, and when it ended.
     compared: Stamp,
     compared_ms: u64,
+    /// The answer to the last question cannot come before this.
+    answer_due_ms: u64,
     own_digest_at_last_beat: u64,
     /// When the last heartbeat was sent by the far end's clock, and when it arrived by this one's.
     last_beat_ms: Option<(u64, u64)>,
@@ -209,10 +211,11 @@ impl Node {
         let (is_new, overdue) = (comparison.basis().is_none(), now_ms - comparison.compared_ms >= BUSY_COMPARE_MS);
         // Only a listing shows the extras, or dates a word before any heartbeat has been echoed.
         let needs_listing = is_new && same_ring && (beat.has_extras || beat.echo_ms.is_none());
+        let is_asked = comparison.trusted && now_ms < comparison.answer_due_ms;
         if own == beat.docs && same_ring && is_new && !needs_listing {
             comparison.begin(stamp);
             self.end_comparison(from, stamp, beat.vouch);
-        } else if needs_listing || (own != beat.docs && (is_new || quiet || overdue)) {
+        } else if !is_asked && (needs_listing || (own != beat.docs && (is_new || quiet || overdue))) {
             self.ask_to_compare(from);
         }
         if own == beat.docs {
@@ -234,6 +237,8 @@ impl Node {
         let (stamp, sent_ms) = (self.stamp(), self.elapsed_ms());
         if let Some(link) = self.links.open.get_mut(&peer).filter(|_| self.disk.failure.is_none()) {
             link.comparison.begin(stamp);
+            link.comparison.answer_due_ms =
+                self.now.steady_ms + link.round_trip_ms.unwrap_or(u64::MAX).min(link.delay_ms);
             self.links.send(peer, &Message::Compare { stamp, sent_ms, buckets: self.digests.buckets(peer).to_vec() });
         }
     }
