@@ -72,17 +72,21 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     // What is saved is on two machines, and a peer whose disk has failed counts nothing.
     let absent = servers().filter(|peer| !peer.up || peer.disk_failure.is_some()).map(|peer| &peer.machine);
     let uncounted = absent.collect::<BTreeSet<_>>().len() > 1 || !doubts.is_empty();
-    // A document that only guests hold, or whose homes each lack something, is counted by none of them.
+    // A document that only guests hold, or whose first home has yet to say what it lacks, may be counted by none of them.
     let seen_short = statuses.iter().map(|status| status.seen_short).max().unwrap_or(0);
+    let fullest = servers().map(|peer| peer.documents).max().unwrap_or(0);
+    let documents = fullest.max(statuses.iter().map(|status| status.first_home_of).sum());
+    // Two homes that each lack the other's changes both count the document.
+    let short_of_copies = seen_short.max(documents.min(peers.iter().map(|peer| peer.short_of_copies).sum()));
     let twins = api.core.peek(|node| super::operating::twins(node, statuses));
     let outsiders = statuses.iter().flat_map(|status| &status.outsiders);
     let outsiders = outsiders.map(|it| Outsider { machine: it.machine.clone(), url: it.url.clone() });
     Reply::ok(ClusterStatus {
         safe: survey.is_safe() && servers().all(|peer| peer.up) && twins.iter().all(|twin| twin.laptop),
         uncounted,
-        documents: statuses.iter().map(|status| status.first_home_of).sum(),
+        documents,
         unsaved: peers.iter().map(|peer| peer.unsaved).sum(),
-        short_of_copies: seen_short.max(peers.iter().map(|peer| peer.short_of_copies).sum()),
+        short_of_copies,
         peers,
         at_risk,
         twins,

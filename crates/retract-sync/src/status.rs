@@ -55,12 +55,24 @@ struct Tally {
     examples: BTreeSet<(DocId, u8)>,
 }
 
+/// What another home has of a copy here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Held {
+    All,
+    Part,
+    /// Or it is out of reach.
+    Nothing,
+    /// It is in reach, and its receipt is late.
+    Unknown,
+}
+
 impl Tally {
-    /// Of the homes that qualify, the one with the lowest ID counts a document, so that the peers' counts add up.
+    /// The home with the lowest ID counts a document, so that the peers' counts add up. One that has no copy cannot. Nor does
+    /// one see that a document is short for no other reason than its own lag.
     fn add<'a>(
         &mut self,
         kind: &Kind,
-        lack: impl Fn(PeerId) -> Option<Lack>,
+        report: impl Fn(PeerId) -> Held,
         roster: &Roster,
         count: u64,
         docs: impl Iterator<Item = &'a DocId>,
@@ -68,17 +80,19 @@ impl Tally {
         let is_home = kind.role == CopyRole::Home;
         // A home that cannot confirm is no stand-in for a machine that dies.
         let counts = is_home && kind.can_confirm;
-        let (mut copies, mut is_first, mut is_first_whole) = (u8::from(counts), is_home, is_home);
+        let (mut copies, mut lagging, mut is_first, mut is_first_whole) = (u8::from(counts), 0, is_home, is_home);
         for &home in &kind.homes {
-            let lack = lack(home).or((!kind.seats(roster, home)).then_some(Lack::Changes));
-            copies += u8::from(lack.is_none());
-            is_first &= home > self.me || lack == Some(Lack::Copy);
-            is_first_whole &= home > self.me || lack.is_some();
+            let (held, is_seated) = (report(home), kind.seats(roster, home));
+            copies += u8::from(held == Held::All && is_seated);
+            lagging += u8::from(held == Held::Part && is_seated);
+            is_first &= home > self.me || held == Held::Nothing;
+            is_first_whole &= home > self.me || held == Held::Part;
         }
+        let is_in_charge = is_first || (is_first_whole && copies + lagging >= kind.replicas);
         self.first_home_of += count * u64::from(is_first);
         if copies < kind.replicas {
             self.seen_short += count;
-            self.short_of_copies += count * u64::from(is_first_whole);
+            self.short_of_copies += count * u64::from(is_in_charge);
             for doc in docs.take(EXAMPLES) {
                 if self.examples.insert((*doc, copies + u8::from(!counts))) && self.examples.len() > EXAMPLES {
                     self.examples.pop_last();
@@ -173,16 +187,18 @@ impl Node {
         self.counters
     }
 
-    /// What a home lacks of the copy here. It counts as a copy only on its own word, so the number of short documents
+    /// A home counts as a copy only on its own word, so the number of short documents
     /// falls as a new machine fills, not as it joins. `None` stands for any document that no receipt names.
-    fn lack(&self, doc: Option<DocId>, home: PeerId, roll_call: Option<Stamp>) -> Option<Lack> {
-        match roll_call {
+    fn held_by(&self, doc: Option<DocId>, home: PeerId, roll_call: Option<Stamp>) -> Held {
+        let lack = match roll_call {
             _ if !self.is_healthy(home) => Some(Lack::Copy),
             Some(asked) => {
-                self.receipt_since(home, asked).map_or(Some(Lack::Copy), |lacking| lacking.get(&doc?).copied())
+                let Some(lacking) = self.receipt_since(home, asked) else { return Held::Unknown };
+                doc.and_then(|doc| lacking.get(&doc).copied())
             }
             None => self.links.open[&home].last_beat.is_behind.then_some(Lack::Changes),
-        }
+        };
+        lack.map_or(Held::All, |lack| if lack == Lack::Copy { Held::Nothing } else { Held::Part })
     }
 
     fn tally(&self, roll_call: Option<Stamp>) -> Tally {
@@ -196,10 +212,10 @@ impl Node {
         for (kind, docs) in self.agenda.census.kinds().filter(|(kind, _)| kind.is_created()) {
             let mut unnamed = docs.len() as u64;
             for doc in docs.intersection(&named) {
-                tally.add(kind, |home| self.lack(Some(*doc), home, roll_call), &self.roster, 1, [doc].into_iter());
+                tally.add(kind, |home| self.held_by(Some(*doc), home, roll_call), &self.roster, 1, [doc].into_iter());
                 unnamed -= 1;
             }
-            tally.add(kind, |home| self.lack(None, home, roll_call), &self.roster, unnamed, docs.difference(&named));
+            tally.add(kind, |home| self.held_by(None, home, roll_call), &self.roster, unnamed, docs.difference(&named));
         }
         tally
     }

@@ -58,3 +58,34 @@ fn a_restriction_behind_a_colleagues_edit_keeps_back_what_came_before_it_until_t
         assert!(cluster.survey("ben", Query::Status).is_safe());
     }
 }
+
+#[test]
+fn homes_that_have_each_restored_a_document_count_it_once() {
+    let mut cluster = Cluster::of(&SERVERS);
+    (0..40).for_each(|_| _ = cluster.create("ada", "Pay."));
+    cluster.pass(1_000);
+    let backup = back_up(&mut cluster);
+    for name in SERVERS {
+        cluster.power_off(name);
+        let peer = cluster.peer(name);
+        peer.disk = if name == "ada" { founded(2) } else { MemoryDisk::default() };
+        Node::restore(&backup[..], &mut Store::open(peer.disk.clone(), Default::default()).unwrap().0).unwrap();
+        // So that their receipts are late.
+        (peer.files_every_ms, peer.receives_late_ms) = (200, 150);
+    }
+    SERVERS.into_iter().for_each(|name| cluster.start(name));
+    let mut surveys = Vec::new();
+    for _ in 0..200 {
+        surveys.push(cluster.begin("ada", Need::Survey(Query::Status), 1_500));
+        cluster.pass(100);
+    }
+    cluster.pass(10_000);
+    let count = |ticket| {
+        let Some(Ok(Outcome::Surveyed(survey))) = cluster.result("ada", ticket) else { panic!("it has no answer") };
+        let sum = |figure: fn(&Status) -> u64| survey.statuses.iter().map(figure).sum::<u64>();
+        [sum(|it| it.short_of_copies), sum(|it| it.first_home_of)]
+    };
+    let mut counts = Vec::from_iter(surveys.into_iter().map(count));
+    counts.dedup();
+    assert_eq!(counts, [[40, 40], [0, 40]]);
+}
