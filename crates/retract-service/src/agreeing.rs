@@ -110,7 +110,7 @@ impl Handle {
             }
             let (silent, is_alone) = (node.unheard(doc, since), node.has_heard_no_machine(doc, since));
             let is_offline_laptop = is_alone && node.profile().owner.is_some();
-            if which == Try::Again && !is_offline_laptop && node.may_hide_saved_work(&silent) {
+            if which == Try::Again && !is_offline_laptop && node.may_hide_saved_work(doc, &silent) {
                 return Ok(silent);
             }
             let heard = match is_alone && !silent.is_empty() {

@@ -362,6 +362,7 @@ impl Node {
         if let Some(link) = self.links.open.get_mut(&peer).filter(|_| beat.wanted) {
             link.wanted_ms = self.now.steady_ms;
         }
+        self.tell_unmet(peer);
         self.links.send(peer, &Message::Beat(beat));
         self.tell_shape(peer);
     }
@@ -370,6 +371,7 @@ impl Node {
         let Some(link) = self.links.open.get_mut(&from) else { return };
         let previous = std::mem::replace(&mut link.last_beat, beat);
         link.shape = Shape::WELL;
+        link.unmet = std::mem::take(&mut link.next_unmet);
         if beat.wanted {
             link.wanted_ms = self.now.steady_ms;
         }

@@ -8,7 +8,7 @@ use crate::addresses::Whereabouts;
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
 use crate::fitness::{Fitness, Shape};
-use crate::knowledge::Calls;
+use crate::knowledge::{Calls, Unmet};
 use crate::vitals::RoundTrips;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
 use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, Level, PeerId, Summary, Tuning};
@@ -40,6 +40,9 @@ pub(crate) struct Link {
     pub whereabouts: Whereabouts,
     pub last_beat: Beat,
     pub shape: Shape,
+    /// As of the last heartbeat, and what has come for the next.
+    pub unmet: Unmet,
+    pub next_unmet: Unmet,
     pub comparison: Comparison,
     pub calls: Calls,
     /// The proofs of tokens that a laptop last sent, each with what it turned out to show.
@@ -74,6 +77,8 @@ impl Link {
             whereabouts: Whereabouts::default(),
             last_beat: Beat::default(),
             shape: Shape::default(),
+            unmet: Unmet::default(),
+            next_unmet: Unmet::default(),
             comparison: Comparison::default(),
             calls: Calls::default(),
             grants: BTreeMap::new(),
@@ -110,7 +115,7 @@ impl Link {
 fn patience_ms(message: &Message) -> u64 {
     match message {
         Message::Shape(Shape { fitness: Fitness::Stopping, .. }) => 0,
-        Message::Beat(_) | Message::Shape(_) | Message::Doc(_, DocMessage::Have(_)) => 150,
+        Message::Beat(_) | Message::Shape(_) | Message::Unmet(_) | Message::Doc(_, DocMessage::Have(_)) => 150,
         Message::Doc(_, DocMessage::Stored { urgency: Urgency::Spare, .. }) => 150,
         Message::BulkReceipt { .. } | Message::Doc(_, DocMessage::Presence(_)) => 30,
         _ => 0,

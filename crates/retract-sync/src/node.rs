@@ -423,6 +423,7 @@ impl Node {
                 Message::Doc(doc, message) => self.dispatch_doc(from, doc, message, encoded),
                 Message::Beat(beat) => self.on_beat(from, beat),
                 Message::Shape(shape) => _ = self.links.open.entry(from).and_modify(|link| link.shape = shape),
+                Message::Unmet(unmet) => _ = self.links.open.entry(from).and_modify(|link| link.next_unmet = unmet),
                 Message::Compare { stamp, sent_ms, buckets } => self.on_compare(from, stamp, sent_ms, buckets),
                 Message::Listing(listed) => self.on_listing(from, listed),
                 Message::RollCall { stamp, epoch } => self.on_roll_call(from, stamp, epoch),

@@ -7,10 +7,11 @@ use retract_text::{AuthorKind, Key};
 
 use crate::catalog::pins_of;
 use crate::catch_up::{CatchUp, Poll};
+use crate::knowledge::Round;
 use crate::replica::Replica;
 use crate::wire::Stamp;
 use crate::{Action, DocId, Error, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Ticket, Time};
-use crate::{Writer, attribute};
+use crate::{RevertScope, Writer, attribute};
 
 const MAX_WAITING: usize = 500_000;
 /// How long a request waits for a load or a first catch-up that is making progress, whatever its own wait.
@@ -28,6 +29,8 @@ pub(crate) struct Request {
     pub deadline: u64,
     /// Only answers to questions asked after this count.
     pub asked: Stamp,
+    /// For one that needs all saved work.
+    pub round: Round,
     opened: bool,
     /// It has had to wait for the copy to catch up.
     has_waited: bool,
@@ -105,6 +108,7 @@ impl Node {
                         progress_ms: started_ms,
                         deadline,
                         asked,
+                        round: Round::new(asked),
                         opened,
                         has_waited: false,
                         denied: false,
@@ -221,6 +225,11 @@ impl Node {
             return None;
         }
         self.with(doc, |replica, cx| replica.adopt_runs(cx));
+        if matches!(&request.need, Need::Select { target: RevertScope::Author(work), .. } if work.spares_accepted)
+            && let Err(error) = self.step_acceptances(doc, request)?
+        {
+            return Some(Err(error));
+        }
         match &request.need {
             Need::Version { version, .. } => self.step_version(doc, request, version),
             Need::Saved { change, .. } => self.step_version(doc, request, &(*change).into()),
@@ -230,7 +239,7 @@ impl Node {
                 (!waiting || self.is_overdue(request)).then_some(Ok(Outcome::Ready))
             }
             Need::WholeRun { run, .. } => self.step_whole_run(doc, request, *run),
-            Need::Passages { run, .. } => self.step_redline(doc, request, *run),
+            &Need::Passages { run, .. } => self.step_redline(doc, request, run),
             Need::Select { target, choices, .. } => self.step_revert(doc, request, target, choices),
             Need::Agree { key, plan, which, .. } => self.step_agree(doc, request, *key, plan, *which),
             Need::Pin { pinned, .. } => Some(self.pin(doc, *pinned)),

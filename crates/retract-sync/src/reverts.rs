@@ -7,7 +7,7 @@ use retract_text::{
 use crate::catch_up::Poll;
 use crate::exchanges::Consulted;
 use crate::requests::{Request, Step};
-use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, RevertScope, Time};
+use crate::{DocId, Error, MemberState, Moment, Node, Outcome, PeerId, RevertScope, Time};
 
 /// Leaves the calling step unless this one has ended well.
 macro_rules! require {
@@ -57,7 +57,9 @@ impl Node {
         }
         let poll = self.poll_replicas(doc, request);
         let offline_pin = self.docs[&doc].others.iter().any(|peer| !self.links.open.contains_key(peer));
-        if !poll.waiting && !self.may_have_more(&poll.unreachable) && !offline_pin {
+        let may_be_elsewhere =
+            self.may_have_more(&poll.unreachable) || self.may_hide_saved_work(doc, &poll.unreachable);
+        if !poll.waiting && !may_be_elsewhere && !offline_pin {
             return Some(Err(retract_text::Error::UnknownRun(run).into()));
         }
         self.missing(request, || format!("run {run} has not reached this peer, and a replica is out of reach"))
@@ -65,23 +67,34 @@ impl Node {
 
     /// Others' laptops are not waited for, since they can be away for weeks and the run's writer did not use them.
     pub(crate) fn step_whole_run(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
-        let (entry, begun) = (&self.docs[&doc], self.docs[&doc].in_memory().document.signature(run));
-        let is_writers = |peer: &PeerId| {
-            let owner = self.member(*peer).and_then(|member| member.profile.owner.as_ref());
-            begun.is_some_and(|begun| owner == Some(&begun.author) || begun.origin.parse().ok() == Some(*peer))
+        let entry = &self.docs[&doc];
+        let counts = |peer: &PeerId| {
+            entry.servers().contains(peer) || self.links.open.contains_key(peer) || self.may_write_in(doc, run, *peer)
         };
-        let counts =
-            |peer: &PeerId| entry.servers().contains(peer) || self.links.open.contains_key(peer) || is_writers(peer);
         let mut silent: Vec<PeerId> = entry.others.iter().copied().filter(counts).collect();
         silent.retain(|&peer| !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_)));
         if silent.is_empty() {
             return READY;
         }
-        self.missing(request, || {
-            let name =
-                |&peer: &PeerId| self.member(peer).map_or(peer.to_string(), |member| member.profile.name.clone());
-            format!("peer {} has not answered", silent.iter().map(name).collect::<Vec<_>>().join(" and peer "))
-        })
+        self.missing(request, || format!("{} has not answered", self.name_peers(&silent)))
+    }
+
+    /// A laptop takes only its owner's edits, and those of the runs that began there.
+    fn may_write_in(&self, doc: DocId, run: RunId, laptop: PeerId) -> bool {
+        let owner = self.member(laptop).and_then(|member| member.profile.owner.as_ref());
+        let begun = self.docs[&doc].in_memory().document.signature(run);
+        begun.is_some_and(|begun| owner == Some(&begun.author) || begun.origin.parse().ok() == Some(laptop))
+    }
+
+    /// The peer that took the run's latest edit, or else where it began.
+    fn writer_of(&self, doc: DocId, run: RunId) -> Option<PeerId> {
+        let loaded = self.docs[&doc].in_memory();
+        loaded.activity.writer(run).or_else(|| loaded.document.signature(run)?.origin.parse().ok())
+    }
+
+    fn name_peers(&self, peers: &[PeerId]) -> String {
+        let name = |&peer: &PeerId| self.member(peer).map_or(peer.to_string(), |member| member.profile.name.clone());
+        format!("peer {}", peers.iter().map(name).collect::<Vec<_>>().join(" and peer "))
     }
 
     fn step_change(&mut self, doc: DocId, request: &Request, change: ChangeId) -> Step {
@@ -99,10 +112,9 @@ impl Node {
 
     /// Ends once this peer holds the run's end, or all that its writer had when the request came.
     fn step_run_end(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
-        let loaded = self.docs[&doc].in_memory();
         // That includes a run already taken back: doing so again changes nothing, whatever is still to come.
-        let closed = loaded.document.check_open(run).is_err();
-        let writer = loaded.activity.writer(run).or_else(|| loaded.document.signature(run)?.origin.parse().ok());
+        let closed = self.docs[&doc].in_memory().document.check_open(run).is_err();
+        let writer = self.writer_of(doc, run);
         if closed || writer == Some(self.me) {
             return READY;
         }
@@ -129,32 +141,45 @@ impl Node {
     }
 
     /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A laptop must
-    /// work offline, so it needs no answers for its own runs, or for one whose close it has checked.
-    pub(crate) fn step_redline(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
+    /// work offline, so it needs no answers for a run whose close it has checked, nor for its own while it has none.
+    pub(crate) fn step_redline(&mut self, doc: DocId, request: &mut Request, run: RunId) -> Step {
         require!(self.step_run(doc, request, run));
         require!(self.step_run_end(doc, request, run));
-        let document = &self.docs[&doc].in_memory().document;
-        let origin = document.signature(run).and_then(|begun| begun.origin.parse().ok());
-        let is_open = || document.check_open(run).is_ok();
-        let knows_end =
-            self.own_entry().is_laptop() && (origin == Some(self.me) || is_open() || self.has_checked_close(doc, run));
-        let poll = self.poll_replicas(doc, request);
-        let is_late = poll.waiting && !self.is_overdue(request);
-        if !is_late && (knows_end || self.has_all_saved(doc, request)) {
-            return READY;
+        if self.own_entry().is_laptop() {
+            if self.poll_replicas(doc, request).waiting && !self.is_overdue(request) {
+                return None;
+            }
+            let is_offline = self.has_heard_no_machine(doc, Moment(request.asked));
+            if (is_offline && self.writer_of(doc, run) == Some(self.me)) || self.has_checked_close(doc, run) {
+                return READY;
+            }
         }
-        self.missing(request, || {
-            format!("the replicas that may hold more of run {run} cannot be reached; take back the whole run, or name passages")
+        let mut laptops = self.laptops_holding(doc);
+        laptops.retain(|laptop| self.may_write_in(doc, run, *laptop));
+        self.step_all_saved(doc, request, laptops, |silent| {
+            format!(
+                "{silent} may hold more of run {run}, and cannot be reached; take back the whole run, or name passages"
+            )
         })
     }
 
-    /// Whether enough holders have answered. A saved change is on two machines, so one may be silent unless another has lost data.
-    fn has_all_saved(&mut self, doc: DocId, request: &Request) -> bool {
-        let mut silent = self.possible_holders(doc);
-        silent.retain(|&peer| {
-            peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
-        });
-        !self.may_hide_saved_work(&silent)
+    /// For a revert that spares what has been accepted, which anyone can have done anywhere.
+    pub(crate) fn step_acceptances(&mut self, doc: DocId, request: &mut Request) -> Step {
+        self.step_all_saved(doc, request, self.laptops_holding(doc), |silent| {
+            format!("{silent} may hold an acceptance, and cannot be reached")
+        })
+    }
+
+    fn step_all_saved(
+        &mut self,
+        doc: DocId,
+        request: &mut Request,
+        laptops: Vec<PeerId>,
+        explain: impl FnOnce(String) -> String,
+    ) -> Step {
+        let is_patient = !self.is_overdue(request);
+        let silent = self.seek_all_saved(doc, &mut request.round, laptops, is_patient);
+        if silent.is_empty() { READY } else { self.missing(request, || explain(self.name_peers(&silent))) }
     }
 
     fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {
@@ -187,10 +212,6 @@ impl Node {
             RevertScope::Author(work) => {
                 if self.poll_replicas(doc, request).waiting {
                     return self.missing(request, || "this peer is still catching up with a replica".to_owned());
-                }
-                if work.spares_accepted && !self.has_all_saved(doc, request) {
-                    return self
-                        .missing(request, || "the replicas that may hold an acceptance cannot be reached".into());
                 }
                 return Some(
                     work.select(&self.docs[&doc].in_memory().document)

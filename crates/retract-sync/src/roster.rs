@@ -87,7 +87,12 @@ impl Roster {
 
     /// The greatest number that this laptop has to show.
     pub fn latest_asked_of(&self, laptop: PeerId) -> u64 {
-        self.latest_loss.max(self.doubts.get(&laptop).copied().unwrap_or(0))
+        self.latest_loss.max(self.latest_doubt_of(laptop))
+    }
+
+    /// The same, for the restarts of the servers that it has visited.
+    pub fn latest_doubt_of(&self, laptop: PeerId) -> u64 {
+        self.doubts.get(&laptop).copied().unwrap_or(0)
     }
 
     /// The greatest that it is to show, whether or not anyone waits for that.

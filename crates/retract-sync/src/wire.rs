@@ -11,7 +11,7 @@ use serde_bytes::{ByteBuf, Bytes};
 use crate::agreement::{KeyMessage, List};
 use crate::fitness::Shape;
 use crate::holders::Rest;
-use crate::knowledge::{Lack, Notices, Readers};
+use crate::knowledge::{Lack, Notices, Readers, Unmet};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Saved, Seal};
 use crate::survey::{Offer, Wanted};
@@ -99,6 +99,8 @@ pub(crate) enum Message<'a> {
     },
     /// Follows each `Beat` of a peer that is not [well](Shape::WELL).
     Shape(Shape),
+    /// Comes before each `Beat` of a server that has any.
+    Unmet(Unmet),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -327,7 +329,8 @@ pub(crate) struct Report {
     pub from: PeerId,
     pub unreachable: Vec<PeerId>,
     pub status: Option<Status>,
-    /// For a search by author: the laptops that may hold saved work which no server has.
+    /// For a search by author: the laptops that may hold saved work which no server has. Or those that
+    /// `WhoVisits` asks for.
     pub awaited: Vec<PeerId>,
     /// For a list or a search: as in a status.
     pub unmet: Vec<PeerId>,
@@ -349,6 +352,8 @@ pub(crate) enum Question {
     /// Stands for `Query::Documents`.
     List(Wanted),
     WhoHolds(DocId),
+    /// The laptops that are stored as this server's visitors. From level 2 on.
+    WhoVisits(PeerId),
 }
 
 /// The frame does not parse.

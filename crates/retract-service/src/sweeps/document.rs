@@ -94,7 +94,7 @@ impl Visit<'_> {
             }
         }
         // One of the other replicas may have done this step already.
-        let heard_all = self.catch_up().await?;
+        let heard_all = self.catch_up(action).await?;
         let may_go_on = action == SweepAction::Undo && !self.call_off().await?;
         let mut swept = self.on_this_copy((action, key), heard_all).await?;
         let why = match action {
@@ -110,11 +110,13 @@ impl Visit<'_> {
         Ok(swept)
     }
 
-    /// Says whether every holder answered.
-    async fn catch_up(&self) -> Result<bool> {
+    /// Says whether every holder answered. Only taking work back needs every acceptance.
+    async fn catch_up(&self, action: SweepAction) -> Result<bool> {
         let Self { handle, plan, wait, .. } = self;
         let since = handle.api.core.with(|node, _| node.moment());
-        reverts::select(handle, RevertScope::Author(plan.work()), Default::default(), *wait).await?;
+        let mut work = plan.work();
+        work.spares_accepted &= action == SweepAction::Revert;
+        reverts::select(handle, RevertScope::Author(work), Default::default(), *wait).await?;
         Ok(handle.api.core.peek(|node| node.unheard(handle.doc, since).is_empty()))
     }
 
@@ -162,7 +164,7 @@ impl Visit<'_> {
         let Some(note) = note.await? else { return Ok(true) };
         handle.saved(note, self.wait).await?;
         // The note has gone out to every replica ahead of this question, so each answers with any revert that it made first.
-        self.catch_up().await
+        self.catch_up(SweepAction::Undo).await
     }
 
     /// Writes the next part, if there is work left to take.

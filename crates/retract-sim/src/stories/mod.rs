@@ -1,5 +1,6 @@
 //! Faults that take a partition, a clock or a change of machines to show, each played on its own.
 
+mod all_saved;
 mod backups;
 mod claims;
 mod clocks;

@@ -1,8 +1,8 @@
 //! On a laptop: which runs it holds to their end, for when it is offline.
 //!
 //! A server that lacks a run's last edit can write its close, so holding the close is not enough. A saved edit is on
-//! two machines. So the laptop stores, for each document, a version since whose arrival it has had all that the
-//! possible holders had, but for one machine's. A run that is closed in that version lacks no edit saved before.
+//! two machines. So the laptop stores, for each document, a version since whose arrival it has had
+//! [all saved work](super::saved). A run that is closed in that version lacks no edit saved before.
 
 use std::collections::BTreeMap;
 
@@ -45,7 +45,7 @@ impl Node {
         let holders = self.possible_holders(doc);
         let is_heard = |peer: &PeerId| self.whole_as_of_ms(doc, *peer).is_some_and(|as_of| as_of >= time_ms);
         let (heard, unheard): (Vec<_>, Vec<_>) = holders.into_iter().partition(is_heard);
-        !heard.is_empty() && self.count_machines(&unheard) <= 1
+        !heard.is_empty() && !self.may_hide_saved_work_with(doc, &unheard, &self.laptops_holding(doc))
     }
 
     pub(super) fn review_ends(&mut self) {

@@ -242,12 +242,6 @@ impl Node {
         member.state != MemberState::Left && self.losses_unshown_by(member).next().is_some()
     }
 
-    /// Whether a saved change may be on these servers alone.
-    pub fn may_hide_saved_work(&self, silent: &[PeerId]) -> bool {
-        self.count_machines(silent) > 1
-            || silent.iter().filter_map(|peer| self.member(*peer)).any(|member| self.may_hold_only_copies(member))
-    }
-
     /// Those losses, each as its number and its member.
     pub(crate) fn losses_unshown_by(&self, member: &Member) -> impl Iterator<Item = (u64, PeerId)> {
         let others = self.roster.iter().filter(|it| it.profile.machine != member.profile.machine);

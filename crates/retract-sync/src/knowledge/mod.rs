@@ -9,6 +9,7 @@
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
 //! | `removals` | Whom a backlog that is on its way will shut out | While that lasts |
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
+//! | `saved` | Whether silent peers may hide a saved change of one document | Per request and link |
 //! | `alarms` | The lost edits that no copy of their document can tell of | On every server's disk |
 //! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
 //! | `strangers` | Who may have saved more, although the list does not lead to them | Not at all |
@@ -24,6 +25,7 @@ mod losses;
 mod removals;
 mod returning;
 mod roll_call;
+mod saved;
 mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,6 +41,7 @@ use self::ends::Ends;
 pub(crate) use self::losses::Verdict;
 pub(crate) use self::removals::Readers;
 pub(crate) use self::roll_call::{Calls, Lack};
+pub(crate) use self::saved::{Round, Unmet};
 use crate::catalog::CopyRole;
 use crate::contacts::{DIALLED_MS, Reach};
 use crate::holders::{self, Departures};
@@ -66,7 +69,7 @@ struct Word {
 
 /// A point in a peer's own time, to ask later whom it has heard from since.
 #[derive(Clone, Copy, Debug)]
-pub struct Moment(Stamp);
+pub struct Moment(pub(crate) Stamp);
 
 #[derive(Default)]
 pub(crate) struct Knowledge {
@@ -446,13 +449,6 @@ impl Node {
         let mut peers = if self.docs.contains_key(&doc) { self.possible_holders(doc) } else { Vec::new() };
         peers.retain(|peer| !has_answered(peer));
         peers
-    }
-
-    /// Whether the [`Self::unheard`] servers may have saved a change, by themselves or with a laptop that is silent too.
-    pub fn may_have_saved_apart(&self, doc: DocId, silent: &[PeerId], since: Moment) -> bool {
-        let is_silent =
-            |pin: &PeerId| *pin != self.me && self.answer_of(doc, *pin).is_none_or(|it| it.stamp <= since.0);
-        self.may_hide_saved_work(silent) || (!silent.is_empty() && self.docs[&doc].pins().iter().any(is_silent))
     }
 
     /// Whether no other machine, not even a laptop, has said what it holds of a document `since` then.

@@ -21,10 +21,14 @@ impl Node {
         holders
     }
 
+    /// Whether there are servers whose silence this peer would not notice, and so not name to the document's readers.
+    pub fn has_unwatched_servers(&self, doc: DocId) -> bool {
+        !self.ring.is_small() && self.docs.get(&doc).is_some_and(|replica| !replica.standing.has_gap)
+    }
+
     /// A large cluster's peer knows only of its neighbours, and of those marked down. With a gap it may rely on no other.
     fn doubted_strangers(&self, doc: DocId) -> Vec<PeerId> {
-        let (replica, words) = (&self.docs[&doc], &self.knowledge.words);
-        let counts_all = self.ring.is_small() || replica.standing.has_gap;
+        let (counts_all, words) = (!self.has_unwatched_servers(doc), &self.knowledge.words);
         let watched = if counts_all { BTreeSet::new() } else { self.neighbours() };
         let heard_ms =
             |peer| words.get(&peer).map(|word| word.as_of_ms).max(self.answer_of(doc, peer).map(|it| it.asked_ms));

@@ -39,9 +39,10 @@ const FOUND_MS: u64 = 1_000;
 enum Asker {
     Client(Ticket),
     Search(DocId),
+    Visitors(PeerId),
 }
 
-/// Where the whole cluster says that a document is.
+/// Where the whole cluster says that a document is, or who has visited a server.
 #[derive(Default)]
 pub(crate) struct Found {
     /// The answers came after this time.
@@ -50,8 +51,9 @@ pub(crate) struct Found {
     pub holders: Vec<PeerId>,
     /// The servers that did not answer or had a doubt, with any that only their neighbours have heard of.
     pub silent: BTreeSet<PeerId>,
-    /// One of the others has restarted, and has not had all that this server held since.
-    pub is_asker_unmet: bool,
+    /// The servers that another has not had all of since it restarted.
+    pub unmet: BTreeSet<PeerId>,
+    pub laptops: BTreeSet<PeerId>,
 }
 
 /// How a server has answered so far.
@@ -112,7 +114,7 @@ impl Doubt {
 pub(crate) struct Surveys {
     pub answering: Answering,
     inquiries: BTreeMap<Asker, Inquiry>,
-    found: BTreeMap<DocId, Found>,
+    found: BTreeMap<Asker, Found>,
 }
 
 impl Surveys {
@@ -122,7 +124,12 @@ impl Surveys {
 
     /// The result of a search that began after `after`.
     pub fn found(&self, doc: DocId, after: Stamp) -> Option<&Found> {
-        self.found.get(&doc).filter(|found| found.asked > after)
+        self.found.get(&Asker::Search(doc)).filter(|found| found.asked > after)
+    }
+
+    /// The same for a server's visitors.
+    pub fn visitors(&self, server: PeerId, after: Stamp) -> Option<&Found> {
+        self.found.get(&Asker::Visitors(server)).filter(|found| found.asked > after)
     }
 }
 
@@ -140,8 +147,17 @@ impl Node {
 
     /// Asks every server whether it holds the document, unless that is being done. Its waiters are woken at the end.
     pub(crate) fn search(&mut self, doc: DocId) {
-        if !self.surveys.inquiries.contains_key(&Asker::Search(doc)) {
-            self.inquire(Asker::Search(doc), Question::WhoHolds(doc), SEARCH_MS, 1);
+        self.inquire_once(Asker::Search(doc), Question::WhoHolds(doc));
+    }
+
+    /// The same for the visitors that they have stored of this server.
+    pub(crate) fn search_visitors(&mut self, server: PeerId) {
+        self.inquire_once(Asker::Visitors(server), Question::WhoVisits(server));
+    }
+
+    fn inquire_once(&mut self, asker: Asker, question: Question) {
+        if !self.surveys.inquiries.contains_key(&asker) {
+            self.inquire(asker, question, SEARCH_MS, 1);
         }
     }
 
@@ -266,16 +282,16 @@ impl Node {
         if inquiry.question.is_about_documents() && is_alone {
             doubts.entry(self.me).or_insert(Doubt::Alone);
         }
-        let ticket = match asker {
-            Asker::Client(ticket) => ticket,
-            Asker::Search(doc) => {
-                let is_asker_unmet = inquiry.unmet.iter().any(|(peer, _)| *peer == self.me);
-                let mut found = Found { ended_ms: self.now.steady_ms, is_asker_unmet, ..inquiry.found };
-                found.silent.extend(inquiry.unheard.into_iter().chain(doubts.into_keys()));
-                self.surveys.found.insert(doc, found);
-                self.with(doc, |replica, cx| replica.wake_waiters(cx));
-                return;
+        let Asker::Client(ticket) = asker else {
+            let (unmet, laptops) = (inquiry.unmet.iter().map(|(peer, _)| *peer).collect(), inquiry.laptops);
+            let mut found = Found { ended_ms: self.now.steady_ms, unmet, laptops, ..inquiry.found };
+            found.silent.extend(inquiry.unheard.into_iter().chain(doubts.into_keys()));
+            self.surveys.found.insert(asker, found);
+            match asker {
+                Asker::Search(doc) => _ = self.with(doc, |replica, cx| replica.wake_waiters(cx)),
+                _ => self.advance_all_requests(),
             }
+            return;
         };
         let (mut documents, mut resume, mut is_disputed) = (Vec::new(), None, false);
         if let Question::List(wanted) = &mut inquiry.question {

@@ -236,13 +236,12 @@ impl Node {
                 Question::List(Wanted { filter, .. }) => {
                     self.awaited_laptops(|doc, summary| filter.may_miss(doc, summary))
                 }
+                Question::WhoVisits(server) => {
+                    self.roster.visitors.get(server).map(|it| it.laptops.clone()).unwrap_or_default()
+                }
                 _ => Vec::new(),
             },
-            unmet: if matches!(question, Question::List(_) | Question::WhoHolds(_)) {
-                self.unmet_partners()
-            } else {
-                Vec::new()
-            },
+            unmet: if matches!(question, Question::Client(_)) { Vec::new() } else { self.unmet_partners() },
             offer: offer.filter(|_| doubt != Some(Doubt::DiskFailed)).unwrap_or_default(),
             authors: match question {
                 Question::Client(Query::Authors(names)) => self.spellings(names),
@@ -257,7 +256,7 @@ impl Node {
                 Question::Client(Query::Revocation(credential)) => {
                     self.has_stored_revocation(credential) && self.is_known(self.me)
                 }
-                Question::Client(_) | Question::List(_) => had_loss,
+                Question::Client(_) | Question::List(_) | Question::WhoVisits(_) => had_loss,
             },
             is_empty: !has_handed_on && self.summaries().next().is_none(),
         }

@@ -72,7 +72,7 @@ impl Node {
             }
             return;
         };
-        let has_ground = found.is_asker_unmet
+        let has_ground = found.unmet.contains(&self.me)
             || self.may_hold_only_copies(self.own_entry())
             || self.knowledge.losses.inquest.is_restored
             || !self.has_company();
