@@ -79,7 +79,7 @@ class Run:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env={**os.environ, "TMPDIR": str(self.folder)},
+                env={**os.environ, "TMPDIR": str(self.folder), "XDG_CACHE_HOME": str(self.folder)},
                 start_new_session=True,
             )
 

@@ -2,7 +2,7 @@ import { fromBase64, toBase64 } from "./base64.js";
 import { ClusterBehind, Refused } from "./errors.js";
 import type * as replies from "./replies.js";
 import { Run } from "./run.js";
-import type { Query, Transport } from "./transport.js";
+import { nextAfter, type Query, type Transport } from "./transport.js";
 
 /** Which edits a revert takes back. */
 export type Selection =
@@ -41,10 +41,11 @@ function isLacking(error: unknown): error is Refused {
   return error instanceof Refused && ["missing_changes", "not_found"].includes(error.code);
 }
 
-/** A handle on one document. Its calls come after its own latest saved write, on whichever peer. */
+/** A handle on one document. Its calls come after its own saved writes, on whichever peer. */
 export class Document {
   readonly #transport: Transport;
-  #written?: string;
+  /** Together they hold every saved write. There are several only after writes that ran side by side. */
+  #versions: string[];
 
   constructor(
     transport: Transport,
@@ -52,7 +53,11 @@ export class Document {
     written?: string,
   ) {
     this.#transport = transport;
-    this.#written = written;
+    this.#versions = written ? [written] : [];
+  }
+
+  get #written(): string | undefined {
+    return this.#versions.join(",") || undefined;
   }
 
   #get<T>(path: string[], query: Query = {}): Promise<T> {
@@ -79,14 +84,20 @@ export class Document {
     throw error;
   };
 
-  readonly #write = async <T>(path: string[], body: Record<string, unknown>): Promise<T> => {
-    // An edit waits for its own base. Any other write would go through unaware that earlier ones are gone.
-    const query = { after: "base" in body ? undefined : this.#written };
+  readonly #write = async <T>(path: string[], body: Record<string, unknown>, query: Query = {}): Promise<T> => {
+    const earlier = this.#versions;
+    // An edit waits for its own base, unless it is a repeat.
+    const after = this.#written === body.base && !body.key ? undefined : this.#written;
     const reply = await this.#transport
-      .write<T & Partial<replies.Receipt>>(["docs", this.id, ...path], body, query)
+      .write<T & Partial<replies.Receipt & { after: string }>>(["docs", this.id, ...path], body, {
+        ...query,
+        after,
+      })
       .catch(this.#explain);
-    // An unsaved version may die with its peer, and no other could then answer a read that waits for it.
-    if (reply.saved && !body.dry_run) this.#written = reply.version ?? this.#written;
+    // A proxy may drop the header. An unsaved version may die with its peer, and a file's may be an older one.
+    const named = path[0] === "exports" || path[0] === "imports" ? reply.after : reply.version;
+    const version = nextAfter.get(reply) ?? (reply.saved && !body.dry_run ? named : undefined);
+    if (version) this.#versions = [...this.#versions.filter((it) => it !== version && !earlier.includes(it)), version];
     return reply;
   };
 
@@ -120,7 +131,7 @@ export class Document {
       dry_run?: boolean;
     } = {},
   ): Promise<[Uint8Array, replies.Exported]> {
-    const { docx, ...reply } = await this.#past<replies.Exported>("exports", options);
+    const { docx, ...reply } = await this.#write<replies.Exported>(["exports"], options, { unit });
     return [fromBase64(docx ?? ""), reply];
   }
 
@@ -130,15 +141,7 @@ export class Document {
     from: string,
     options: { base?: string; dry_run?: boolean } = {},
   ): Promise<replies.Imported> {
-    return this.#past("imports", { docx: toBase64(docx), from, ...options });
-  }
-
-  /** A write whose reply names an older version, which may lack this handle's writes. */
-  async #past<T extends { saved: boolean; after?: string }>(call: string, body: Record<string, unknown>): Promise<T> {
-    const query = { unit, after: this.#written };
-    const reply = await this.#transport.write<T>(["docs", this.id, call], body, query).catch(this.#explain);
-    if (reply.saved) this.#written = reply.after ?? this.#written;
-    return reply;
+    return this.#write(["imports"], { docx: toBase64(docx), from, ...options }, { unit });
   }
 
   search(phrase: string, limit?: number): Promise<replies.Matches> {

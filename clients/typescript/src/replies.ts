@@ -531,6 +531,11 @@ export interface Doc {
    */
   lost_changes: boolean;
   /**
+   * The cluster has over 64 servers, and this peer does not watch them all. So it is unknown whether others than `replicas`
+   * have saved edits that it lacks, even if all of those are `in_touch`.
+   */
+  others_unknown?: boolean;
+  /**
    * It was made from a .txt file, so nothing in it is Markdown.
    */
   plain?: boolean;
@@ -1418,7 +1423,8 @@ export interface RevertReply {
   undone_by?: Signed;
   /**
    * For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
-   * the peers whose runs the revert has turned out to lack.
+   * the peers whose runs the revert has turned out to lack. For `{run, clause}` on an offline laptop: those where its own
+   * run may have gone on.
    */
   unreachable?: string[];
   /**

@@ -2,7 +2,7 @@
 // The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
 import { Incomplete, Overloaded, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
-import { type Failure, type Replica, SHAPES } from "./replies.js";
+import { type Failure, type Health, type Replica, SHAPES } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
 const PULSE_MS = 750;
@@ -12,6 +12,7 @@ const QUICKEST_PULSE_MS = 100;
 /** On a long line every limit grows by this many round trips: a new connection takes up to three before its answer. */
 const ROUND_TRIPS = 4;
 const LONGEST_PAUSE_MS = 500;
+const PROBES_AT_ONCE = 64;
 /** A write goes at once only to a peer that has answered within this time. */
 const FRESH_MS = 10_000;
 /** An attempt that has got nowhere for this long is given up, whatever the health call says. */
@@ -96,6 +97,9 @@ export class Tries {
     return `${route}${route.includes("?") ? "&" : "?"}${this.alone ? "alone" : "resent"}=true`;
   }
 }
+
+/** For the reply to a saved write: a version that holds it, and its request's `after`. */
+export const nextAfter = new WeakMap<object, string>();
 
 /** The parts of any reply that decide what happens next. */
 interface Reply {
@@ -199,21 +203,40 @@ export class Transport {
   /** Moves to a peer that can save, if the one in use says that it cannot. */
   async leaveCutOffPeer(): Promise<void> {
     const [first, ...others] = this.#urls;
-    if (!others.length || (await this.#isReady(first!)) !== false) return;
-    this.prefer(await this.#ready(others));
+    if (!others.length || (await this.#health(first!))?.ready !== false) return;
+    this.prefer(await this.#ready(others, first));
   }
 
-  async #ready(urls: string[]): Promise<string[]> {
-    const ready = await Promise.all(urls.map((url) => this.#isReady(url)));
-    return urls.filter((_, index) => ready[index]);
+  /** The first that is ready, if any. A machine's peers share its faults, so those beside `failed` come last. */
+  async #ready(urls: string[], failed?: string): Promise<string[]> {
+    const avoided = failed !== undefined && urls.length > 1 ? this.#health(failed) : undefined;
+    const answers = urls.slice(0, PROBES_AT_ONCE).map((url) => this.#health(url));
+    const machine = (await avoided)?.machine;
+    const beside: string[] = [];
+    for (const [index, url] of urls.entries()) {
+      const health = await answers[index];
+      if (health?.ready && !(machine && health.machine === machine)) return [url];
+      if (health?.ready) beside.push(url);
+      if (answers.length < urls.length) answers.push(this.#health(urls[answers.length]!));
+    }
+    return beside.slice(0, 1);
   }
 
-  async #isReady(url: string): Promise<boolean | undefined> {
+  /** In turn, a call would try every peer of a machine that has failed. A silent first peer is left without delay. */
+  async #moveOn(left: string[], hasAnswered: boolean): Promise<void> {
+    const others = this.#urls.filter((url) => !left.includes(url));
+    if (others.length > 1 && (hasAnswered || left.length > 1))
+      this.prefer(await this.#ready(others, hasAnswered ? left.at(-1) : undefined));
+  }
+
+  async #health(url: string): Promise<{ ready: boolean; machine: string | null } | undefined> {
     const signal = AbortSignal.timeout(Math.ceil(2 * PULSE_MS + ROUND_TRIPS * this.#line.roundTripMs));
-    const health = this.#fetch(`${url}/v1/health`, { signal }).then(
-      (reply) => reply.json() as Promise<{ ready?: boolean }>,
-    );
-    return health.then(({ ready }) => ready).catch(() => undefined);
+    try {
+      const reply = await this.#fetch(`${url}/v1/health`, { signal });
+      return { ready: ((await reply.json()) as Health).ready, machine: reply.headers.get("retract-machine") };
+    } catch {
+      return undefined;
+    }
   }
 
   async get<T>(path: string[], query: Query = {}): Promise<T> {
@@ -277,11 +300,13 @@ export class Transport {
     let uncertain = false;
     let unsaved: Unsaved | undefined;
     let lacking: Failure | undefined;
+    const left: string[] = [];
     // Only once, so that a call which is merely slow still gets its answer.
     let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
       this.#options.signal?.throwIfAborted();
       const [url, peers] = tries.alone ? [tries.cutOff[0]!, 1] : [this.#urls[0]!, this.#urls.length];
+      const nextInTurn = this.#urls[1];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
@@ -315,7 +340,10 @@ export class Transport {
           // A peer that misses several holders may lack saved work, so one that is ready gets to say.
           const refusal = new Refused(answer.reply.error, uncertain);
           const mayLeave = refusal.unreachable.length > 1 && !hasLeft && !tries.alone;
-          const ready = await this.#ready(this.#urls.filter((other) => mayLeave && other !== url));
+          const ready = await this.#ready(
+            this.#urls.filter((other) => mayLeave && other !== url),
+            url,
+          );
           if (!ready.length) throw unsaved ?? refusal;
           this.prefer(ready);
           hasLeft = true;
@@ -337,12 +365,20 @@ export class Transport {
       if (tries.cutOff.length && !(tries.inDoubt || tries.alone || tries.hasStrayed || asked)) {
         // A peer that is not ready could leave the write in doubt, and then none could take it alone.
         tries.cutOff.push(url);
-        const ready = await this.#ready(this.#urls.filter((other) => !tries.cutOff.includes(other)));
+        const ready = await this.#ready(
+          this.#urls.filter((other) => !tries.cutOff.includes(other)),
+          url,
+        );
         this.prefer(ready.length ? ready : [tries.cutOff[0]!]);
         [tries.alone, lacking] = [!ready.length, undefined];
         continue;
       }
       if (!asked && !tries.alone) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
+      // Otherwise the peer has named others.
+      if (!asked && tried < peers && this.#urls[0] === nextInTurn) {
+        left.push(url);
+        await this.#moveOn(left, !(answer instanceof Lost));
+      }
       if (lacking && tried >= peers) throw unsaved ?? new Refused(lacking, uncertain);
       if (asked || tried >= peers) {
         // At random, so that clients that failed together do not try again together.
@@ -399,7 +435,10 @@ export class Transport {
       const fitter = response.headers.get("retract-elsewhere");
       if (fitter) this.prefer(fitter.split(" "));
       tries.hasMoved ||= Boolean(fitter);
-      return read(url, response.status, await textOf(response, arrived));
+      const answer = read(url, response.status, await textOf(response, arrived));
+      const after = response.headers.get("retract-after");
+      if (after && !(answer instanceof Lost)) nextAfter.set(answer.reply, after);
+      return answer;
     } catch (error) {
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
       return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED", overdue);

@@ -171,3 +171,36 @@ test("a list that may be short says so after its last entry", async () => {
   await expect(list()).rejects.toMatchObject({ name: "Incomplete", unreachable: ["p2"] });
   expect(listed).toEqual(["false", "true"]);
 });
+
+test.for([
+  ["is cut off", false],
+  ["is ready", true],
+] as const)("a call leaves a machine that %s and lacks changes, however many peers it has", async ([, ready]) => {
+  const asked: string[] = [];
+  const peer = (machine: string) =>
+    listen((request, response) => {
+      const isWell = machine === "well";
+      response.setHeader("retract-machine", machine);
+      if (request.url === "/v1/health") return void response.end(JSON.stringify({ ready: ready || isWell }));
+      asked.push(machine);
+      const { status, body } = table.replies[isWell ? "saved" : "lacks changes"]!;
+      response.writeHead(status).end(body);
+    });
+  const urls = await Promise.all([...Array<string>(10).fill("behind"), "well"].map(peer));
+  await new Client(urls, "token").document("d").rename("Terms");
+  expect(asked).toEqual(["behind", "well"]);
+});
+
+test("a handle's calls come after all its saved writes, also those that ran side by side", async () => {
+  const afters: (string | null)[] = [];
+  const url = await listen((request, response) => {
+    afters.push(new URL(request.url!, url).searchParams.get("after"));
+    response.writeHead(200, { "retract-after": `v${afters.length}` }).end(table.replies["saved"]!.body);
+  });
+  const doc = new Client(url, "token").document("d");
+  await doc.rename("One");
+  await Promise.all([doc.rename("Two"), doc.rename("Three")]);
+  await doc.rename("Four");
+  await doc.rename("Five");
+  expect(afters.map((after) => after?.split(",").sort())).toEqual([undefined, ["v1"], ["v1"], ["v2", "v3"], ["v4"]]);
+});

@@ -43,7 +43,7 @@ pub enum Time {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct Read {
-    /// Waits until the peer holds this version.
+    /// Waits until the peer holds this version, or these, parted by commas. A saved write's `Retract-After` header gives the next.
     #[serde(skip_serializing_if = "is_default")]
     pub after: Option<String>,
     // Gains an answer where the peer would wait or refuse. The gain was not measured. Off because the copy may lack

@@ -90,6 +90,10 @@ pub struct Doc {
     pub text: String,
     pub version: String,
     pub replicas: Vec<Replica>,
+    /// The cluster has over 64 servers, and this peer does not watch them all. So it is unknown whether others than `replicas`
+    /// have saved edits that it lacks, even if all of those are `in_touch`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub others_unknown: bool,
     /// The authors that it is restricted to. Null if it is open to everyone with a token.
     #[schema(required = true)]
     pub authors: Option<Vec<String>>,

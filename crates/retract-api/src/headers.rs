@@ -7,6 +7,12 @@ pub const MOVABLE: &str = "retract-movable";
 /// On any reply: the URLs of peers to use from now on in place of this one, best first and parted by spaces.
 pub const ELSEWHERE: &str = "retract-elsewhere";
 
+/// On the reply to a write that is saved: the least version that holds it and the request's `after`. Pass it as the next `after`.
+pub const AFTER: &str = "retract-after";
+
+/// On the reply to a health call: a mark that is equal for the peers of one machine, which share its faults.
+pub const MACHINE: &str = "retract-machine";
+
 /// On a write with `alone`: the `peer` of the `cut_off` that it answers. No other peer takes it.
 pub const ALONE_ON: &str = "retract-alone-on";
 

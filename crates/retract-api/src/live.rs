@@ -123,6 +123,9 @@ pub struct Welcome {
     pub authors: Option<Vec<String>>,
     /// Where to go if this peer dies.
     pub replicas: Vec<Replica>,
+    /// As in a read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub others_unknown: bool,
     /// The name of this peer.
     pub peer: String,
     pub read_only: bool,

@@ -146,7 +146,8 @@ pub struct RevertReply {
     #[serde(default, skip_serializing_if = "is_default")]
     pub lifts: Vec<String>,
     /// For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
-    /// the peers whose runs the revert has turned out to lack.
+    /// the peers whose runs the revert has turned out to lack. For `{run, clause}` on an offline laptop: those where its own
+    /// run may have gone on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unreachable: Vec<String>,
     /// False if it changes no text, as when the edits were already taken back.

@@ -72,6 +72,7 @@ impl Client {
         let created: api::DocCreated = self.0.call(Request::post(&["docs"], &request)).await?;
         let doc = self.doc(&created.id);
         doc.learn(&created.replicas);
+        created.saved.then(|| doc.written().note(&created.version, ""));
         Ok((doc, created))
     }
 

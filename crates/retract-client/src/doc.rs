@@ -5,19 +5,21 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::transport::{Request, Transport, ensure_key, lock};
-use crate::{Error, Result};
+use crate::{Error, Result, Written};
 
-/// A handle on one document. It remembers the replicas that replies name, and falls back on them.
+/// A handle on one document. It remembers the replicas that replies name, and falls back on them. Its calls, and those
+/// of the handles made from it, come after their saved writes, on whichever peer.
 #[derive(Clone)]
 pub struct Doc {
     pub(crate) transport: Transport,
     id: String,
     read: api::Read,
+    written: Written,
 }
 
 impl Doc {
     pub(crate) fn new(transport: Transport, id: String) -> Self {
-        Self { transport, id, read: api::Read::default() }
+        Self { transport, id, read: api::Read::default(), written: Written::default() }
     }
 
     pub fn id(&self) -> &str {
@@ -29,7 +31,16 @@ impl Doc {
         Self { read, ..self.clone() }
     }
 
-    /// A handle whose calls wait until the peer holds `version`.
+    pub fn written(&self) -> &Written {
+        &self.written
+    }
+
+    /// A handle whose calls come after those writes, and that adds its own to them.
+    pub fn sharing(&self, written: &Written) -> Self {
+        Self { written: written.clone(), ..self.clone() }
+    }
+
+    /// A handle whose calls wait until the peer holds `version`. For a read, that takes the place of its own writes.
     pub fn after(&self, version: &str) -> Self {
         self.reading(api::Read { after: Some(version.into()), ..self.read.clone() })
     }
@@ -51,12 +62,19 @@ impl Doc {
 
     async fn get<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Result<T> {
         let request = Request::get(&[&["docs", &self.id], path].concat());
-        self.transport.call(request.query(&self.read).query(query)).await
+        let after = self.read.after.clone().or_else(|| self.written.after().filter(|_| !self.read.stale));
+        self.transport.call(request.query(&api::Read { after, ..self.read.clone() }).query(query)).await
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
-        let request = Request::post(&[&["docs", &self.id], path].concat(), body);
-        self.transport.call(request.query(&self.read)).await
+        let (request, earlier) = (Request::post(&[&["docs", &self.id], path].concat(), body), self.written.after());
+        let mut after =
+            Vec::from_iter(self.read.after.iter().chain(earlier.iter().filter(|_| !self.read.stale)).cloned());
+        after.dedup();
+        let read = api::Read { after: (!after.is_empty()).then(|| after.join(",")), ..self.read.clone() };
+        let (reply, saved) = self.transport.call_saving(request.query(&read)).await?;
+        saved.inspect(|version| self.written.note(version, &earlier.unwrap_or_default()));
+        Ok(reply)
     }
 
     pub async fn read(&self) -> Result<api::Doc> {

@@ -30,6 +30,7 @@ mod proxy;
 mod tls;
 mod transport;
 mod tried;
+mod written;
 
 pub use client::Client;
 pub use doc::{Doc, Run};
@@ -38,3 +39,4 @@ pub use retract_api as api;
 #[doc(hidden)]
 pub use tls::config as tls_config;
 pub use transport::new_key;
+pub use written::Written;

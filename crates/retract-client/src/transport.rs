@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt as _, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
 use reqwest::{Method, Response, StatusCode};
@@ -26,6 +27,7 @@ const PULSE_MARGIN: u32 = 4;
 const QUICKEST_PULSE: Duration = Duration::from_millis(100);
 /// Any peer leads to all the others, so a few are enough to start from.
 const MOST_SEEDS: usize = 8;
+const PROBES_AT_ONCE: usize = 64;
 /// A write goes at once only to a peer that has answered within this time.
 const FRESH: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -103,6 +105,8 @@ struct Answer<T> {
     unsaved: bool,
     /// That peer has been told that no other will get it.
     is_alone: bool,
+    /// If it is a saved write: a version that holds it, and the request's `after`.
+    after: Option<String>,
 }
 
 impl Request {
@@ -288,6 +292,11 @@ impl Transport {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        Ok(self.call_saving(request).await?.0)
+    }
+
+    /// Also gives the `after` for the calls that follow a saved write.
+    pub async fn call_saving<T: DeserializeOwned>(&self, request: Request) -> Result<(T, Option<String>)> {
         // A URL cannot carry these names, even escaped: the request would reach another route.
         if request.path.split(['/', '?']).skip(1).any(|segment| matches!(segment, "" | "%2E" | "%2E%2E")) {
             return Err(api::Error::new(api::Code::BadRequest, "a name cannot be empty, `.` or `..`").into());
@@ -298,10 +307,10 @@ impl Transport {
         let answer = self.call_until_saved(&request, &tried).await;
         let mut tried = lock(&tried);
         match answer {
-            Ok(Answer { reply, unsaved: true, .. }) => Ok(reply),
-            Ok(Answer { reply, .. }) => {
+            Ok(Answer { reply, unsaved: true, .. }) => Ok((reply, None)),
+            Ok(Answer { reply, after, .. }) => {
                 *tried = Tried { in_doubt: true, ..Tried::default() };
-                Ok(reply)
+                Ok((reply, after))
             }
             Err(error) if in_doubt && !error.rules_out_earlier_tries() => {
                 tried.base = base.or(tried.base.take());
@@ -354,18 +363,49 @@ impl Transport {
         if self.urls().iter().all(|other| other == url) || !has_failed && self.is_ready(url).await != Some(false) {
             return None;
         }
-        self.ready_peer(&[url.to_owned()]).await
+        self.ready_peer(&[url.to_owned()], Some(url)).await
     }
 
-    async fn ready_peer(&self, but: &[String]) -> Option<String> {
-        let others = Vec::from_iter(self.urls().iter().filter(|other| !but.contains(other)).take(MOST_SEEDS).cloned());
-        let ready = join_all(others.iter().map(|other| self.is_ready(other))).await;
-        others.into_iter().zip(ready).find(|(_, ready)| *ready == Some(true)).map(|(other, _)| other)
+    /// The first peer that is ready, but for some. The peers of one machine share its faults, so any that is on another
+    /// machine than `failed` comes before them.
+    async fn ready_peer(&self, but: &[String], failed: Option<&str>) -> Option<String> {
+        let others = Vec::from_iter(self.urls().iter().filter(|other| !but.contains(other)).cloned());
+        let failed = failed.filter(|_| others.len() > 1).map(String::from);
+        let ask = |url: String| async move { (self.health(&url).await, url) };
+        let mut answers = stream::iter(failed.clone().into_iter().chain(others)).map(ask).buffered(PROBES_AT_ONCE);
+        let avoided = if failed.is_some() { answers.next().await?.0.and_then(|(_, machine)| machine) } else { None };
+        let mut beside = None;
+        while let Some((health, url)) = answers.next().await {
+            match health.filter(|(is_ready, _)| *is_ready) {
+                Some((_, machine)) if avoided.is_none() || machine != avoided => return Some(url),
+                Some(_) => _ = beside.get_or_insert(url),
+                None => {}
+            }
+        }
+        beside
     }
 
     async fn is_ready(&self, url: &str) -> Option<bool> {
+        Some(self.health(url).await?.0)
+    }
+
+    /// Whether a peer is ready, and the mark of its machine.
+    async fn health(&self, url: &str) -> Option<(bool, Option<HeaderValue>)> {
         let reply = self.http().get(format!("{url}/v1/health")).timeout(2 * PULSE).send().await.ok()?;
-        Some(serde_json::from_slice::<api::Health>(&reply.bytes().await.ok()?).ok()?.ready)
+        let machine = reply.headers().get(api::headers::MACHINE).cloned();
+        Some((serde_json::from_slice::<api::Health>(&reply.bytes().await.ok()?).ok()?.ready, machine))
+    }
+
+    /// Goes on from the peers that a call has `left`, the last of which may have answered. In turn, it would try every
+    /// peer of a machine that has failed. A silent first peer is left without delay.
+    async fn move_on(&self, left: &[String], has_answered: bool) {
+        let has_choice = self.urls().iter().filter(|url| !left.contains(url)).count() > 1;
+        if has_choice
+            && (has_answered || left.len() > 1)
+            && let Some(next) = self.ready_peer(left, left.last().map(String::as_str).filter(|_| has_answered)).await
+        {
+            self.urls().sort_by_key(|each| *each != next);
+        }
     }
 
     /// Tries a peer first from now on, also for other documents.
@@ -392,7 +432,7 @@ impl Transport {
         let mut pause = *PAUSES.start();
         let mut key = lock(memory).clone();
         let mut lacking: Option<Error> = None;
-        let mut strangers = 0;
+        let (mut strangers, mut left) = (0, Vec::new());
         let (mut tried, mut gave_up, mut uncertain, mut has_left) = (0, false, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
@@ -400,6 +440,7 @@ impl Transport {
         loop {
             let url = if key.alone { key.cut_off[0].clone() } else { self.urls()[0].clone() };
             let peers = if key.alone { 1 } else { self.urls().len() };
+            let next_in_turn = self.urls().get(1).cloned();
             tried += 1;
             // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
             let hurried = tried < peers;
@@ -408,6 +449,8 @@ impl Transport {
                 self.demote(&url);
                 lock(&self.seeds).sort_by_key(|each| *each == url);
                 gave_up = true;
+                left.push(url);
+                self.move_on(&left, false).await;
                 continue;
             }
             let (began, earned) = (Instant::now(), self.pulse(&url));
@@ -473,7 +516,7 @@ impl Transport {
                 return Err(marked(error, was_sent));
             }
             if !(key.cut_off.is_empty() || key.in_doubt || key.alone || has_strayed) && asked.is_none() {
-                let next = self.ready_peer(&key.cut_off).await;
+                let next = self.ready_peer(&key.cut_off, Some(&url)).await;
                 self.prefer(next.as_ref().unwrap_or(&key.cut_off[0]));
                 (key.alone, lacking) = (next.is_none(), None);
                 continue;
@@ -483,6 +526,11 @@ impl Transport {
             }
             if matches!(error, Error::Unreachable { .. }) {
                 lock(&self.seeds).sort_by_key(|each| *each == url);
+            }
+            // Otherwise the peer has named others.
+            if asked.is_none() && tried < peers && self.urls().first() == next_in_turn.as_ref() {
+                left.push(url);
+                self.move_on(&left, error.code().is_some()).await;
             }
             if let Some(lacking) = lacking.take_if(|_| tried >= peers) {
                 return Err(marked(lacking, uncertain));
@@ -582,6 +630,7 @@ impl Transport {
         if !response.status().is_success() {
             return Err(refusal(&url, response).await);
         }
+        let after = response.headers().get(api::headers::AFTER).and_then(|it| it.to_str().ok()).map(String::from);
         let mut body = Vec::new();
         while let Some(part) = response.chunk().await.map_err(|error| Error::lost(&url, &error))? {
             read.note();
@@ -591,7 +640,7 @@ impl Transport {
         let reply = reply.map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))?;
         let unsaved = response.status() == StatusCode::ACCEPTED
             && serde_json::from_slice::<Saving>(&body).is_ok_and(|reply| !reply.saved);
-        Ok(Answer { reply, url, unsaved, is_alone })
+        Ok(Answer { reply, url, unsaved, is_alone, after })
     }
 }
 

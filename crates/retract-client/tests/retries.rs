@@ -24,6 +24,14 @@ fn peer(
     replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static,
     is_ready: Option<bool>,
 ) -> (String, Requests) {
+    peer_on("a", replies, is_ready)
+}
+
+fn peer_on(
+    machine: &'static str,
+    replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static,
+    is_ready: Option<bool>,
+) -> (String, Requests) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (sender, bodies) = channel();
@@ -42,7 +50,8 @@ fn peer(
             match reply {
                 Some((0, _)) => silent.push(stream),
                 Some((status, body)) => {
-                    _ = write!(stream.get_mut(), "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}")
+                    let head = format!("HTTP/1.1 {status} X\r\nconnection: close\r\nretract-machine: {machine}");
+                    _ = write!(stream.get_mut(), "{head}\r\n\r\n{body}")
                 }
                 None => {}
             }
@@ -147,5 +156,18 @@ async fn calls_go_to_the_peer_that_a_reply_names_and_each_moves_once() {
         let client = Client::new([&unfit.0], "token").unwrap();
         client.pins().await.and(client.pins().await).unwrap();
         assert_eq!([unfit, fit].map(|(_, calls)| Vec::from_iter(calls.try_iter())), [&[true], expected]);
+    }
+}
+
+#[tokio::test]
+async fn a_call_leaves_a_machine_that_lacks_changes_however_many_peers_it_has() {
+    let lacking = Some((409, r#"{"error":{"code":"missing_changes","message":""}}"#));
+    for is_ready in [false, true] {
+        let mut peers = Vec::from_iter((0..10).map(|_| peer_on("a", [lacking, lacking], Some(is_ready))));
+        peers.push(peer_on("b", [SAVED], Some(true)));
+        let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap();
+        client.doc("d").rename(api::Rename::default()).await.unwrap();
+        let asked = Vec::from_iter(peers.iter().map(|(_, requests)| requests.try_iter().count()));
+        assert_eq!(asked, [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
     }
 }

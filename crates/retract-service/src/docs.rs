@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Outcome, PeerId, Query, SURVEY_PAGE,
-    Survey, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
+    SURVEY_PAGE, Survey, attribute,
 };
 use retract_text::{AuthorKind, Version};
 
@@ -159,7 +159,9 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
         let version = at.insert(handle.version_at(query.at.as_deref()).await?);
         past_text = Some(if query.brief { String::new() } else { handle.view_at(version, query.view).await? });
     }
-    let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
+    let look =
+        |node: &mut Node, now| Ok((views::replicas(node, now, handle.doc), node.has_unwatched_servers(handle.doc)));
+    let (replicas, others_unknown) = handle.with(look).await?;
     let authors = handle.with(|node, _| Ok(views::readers(node, handle.doc))).await?;
     // Clients make a brief read to find a document, and show nothing of it.
     crate::shown_lists::note(&handle, authors.as_deref().filter(|_| !query.brief));
@@ -177,6 +179,7 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
             text,
             version,
             replicas,
+            others_unknown,
             authors,
             lost_changes,
         })

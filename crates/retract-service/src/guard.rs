@@ -10,6 +10,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
+use super::after::NextAfter;
 use super::extract::{Admission, Caller, RawBody, check_query, check_values, count_values};
 use super::failure::{Failure, Result};
 use super::message::{Payload, Response, payload};
@@ -90,11 +91,14 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         parts.extensions.insert(Admission { party, may_be_refused, waited });
         parts.extensions.insert(RawBody(body));
         let is_read = parts.method == Method::GET;
-        let response = match ((route.handler)(api.clone(), parts).await, write) {
+        let next = (!is_read).then(NextAfter::default);
+        next.iter().for_each(|next| _ = parts.extensions.insert(next.clone()));
+        let mut response = match ((route.handler)(api.clone(), parts).await, write) {
             (Err(failure), Some(write)) => Err(Box::pin(write.qualify(api, &caller, failure)).await),
             (response, _) => response,
         }?;
-        if !is_read {
+        if let Some(next) = next {
+            next.add_to(&mut response);
             return hold_until_sent(response, held).await.map_err(|_| {
                 // A 429 would promise that nothing was written.
                 let message = "the call was carried out, but its author has too many replies unread on this peer";

@@ -8,6 +8,7 @@ use retract_api::{Code, Read, Tries};
 use retract_sync::{DocId, Need, Node, Outcome, Time, Try};
 use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
+use super::after::{NextAfter, parse_after};
 use super::agreeing::Sender;
 use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
@@ -41,6 +42,8 @@ pub struct Handle {
     /// The least that each of its jobs on a copy asks for.
     pub(crate) job: Demand,
     admission: Admission,
+    /// What the request has waited for, and where to say what the next should.
+    after: (Version, Option<NextAfter>),
     request: Arc<Request>,
 }
 
@@ -61,7 +64,9 @@ impl Handle {
             has_written: false.into(),
             held: account.hold_nothing().into(),
         });
+        let after = read.after.as_deref().map(parse_after).transpose()?.unwrap_or_default();
         let handle = Self {
+            after: (after, None),
             api,
             doc,
             caller,
@@ -77,8 +82,8 @@ impl Handle {
             return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
         }
         handle.with(|_, _| Ok(())).await?;
-        if let Some(after) = &read.after {
-            let awaited = handle.await_version(&parse_version("after", after)?, wait_ms(read.wait_ms)).await;
+        if read.after.is_some() {
+            let awaited = handle.await_version(&handle.after.0, wait_ms(read.wait_ms)).await;
             awaited.map_err(|failure| handle.explain_lack(failure))?;
         }
         Ok(handle)
@@ -186,7 +191,14 @@ impl Handle {
     /// Waits for the change that this request has made.
     pub async fn saved(&self, change: ChangeId, wait_ms: u64) -> Result<bool> {
         self.note_written();
-        saved(&self.api, self.doc, change, wait_ms).await
+        let is_saved = saved(&self.api, self.doc, change, wait_ms).await?;
+        if let (after, Some(next)) = &self.after
+            && is_saved
+        {
+            let note = |node: &mut Node, now| node.read(now, self.doc, |it| next.note(Some(it), after, change));
+            self.api.core.with(note).unwrap_or_else(|_| next.note(None, after, change));
+        }
+        Ok(is_saved)
     }
 
     /// Only a request's first job can be refused, so that no worker's time is spent in vain.
@@ -434,7 +446,9 @@ impl FromRequestParts for Handle {
         };
         let sender = if parts.extensions.get::<Forwarded>().is_some() { Sender::Relay } else { Sender::Client }(which);
         let admission = Admission::from_request_parts(parts, api).await?;
-        Ok(Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? })
+        let mut handle = Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? };
+        handle.after.1 = parts.extensions.get().cloned();
+        Ok(handle)
     }
 }
 

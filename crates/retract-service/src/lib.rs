@@ -6,6 +6,7 @@
 //! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
 
 pub mod access;
+mod after;
 mod agreeing;
 mod attributes;
 mod clause_passages;

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use retract_api::{AcceptLoss, Code, Drain, Draining, Health, LossAccepted, NotReady, Twin};
+use http::HeaderValue;
+use retract_api::{AcceptLoss, Code, Drain, Draining, Health, LossAccepted, NotReady, Twin, headers};
 use retract_sync::{Hindrance, Node, PeerId, Query, Status};
 
 use crate::Api;
 use crate::cluster::{peer_names, survey};
 use crate::extract::{Body, Caller, Reply, parse_doc};
 use crate::failure::{Failure, Result};
+use crate::message::{IntoResponse, Response};
 use crate::tokens::STORE_WITHIN;
 
-pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
+pub(super) async fn health(api: Api) -> Result<Response> {
     let (hindrance, peers) = api.core.peek(|node| (node.hindrance(), node.members().count() as u32));
     let reason = hindrance.map(|hindrance| match hindrance {
         Hindrance::Twin => NotReady::Twin,
@@ -23,7 +25,12 @@ pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
         Hindrance::Draining => NotReady::Draining,
         Hindrance::CutOff => NotReady::CutOff,
     });
-    Reply::ok(Health { ready: reason.is_none(), reason, peers })
+    let mut response = Reply::ok(Health { ready: reason.is_none(), reason, peers })?.into_response();
+    // Anyone may ask, so the name is hashed with the cluster's ID.
+    let named = format!("{:?} {}", api.core.peek(Node::cluster), api.core.profile().machine);
+    let mark = HeaderValue::from_str(&blake3::hash(named.as_bytes()).to_hex()[..16]).expect("it is hexadecimal");
+    response.headers_mut().insert(headers::MACHINE, mark);
+    Ok(response)
 }
 
 /// The twins that any of these peers is linked to.

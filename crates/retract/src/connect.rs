@@ -12,6 +12,7 @@ use retract_prose::caseless_key;
 
 use crate::operate::{self, ClusterFile};
 use crate::terminal::line;
+use crate::written::Memory;
 
 /// How many characters of an ID the commands print. Any unique prefix is accepted.
 const SHORT_ID: usize = 8;
@@ -39,6 +40,14 @@ impl Connection {
     /// Whether it names the cluster of `retract up`, and that is not running.
     pub fn awaits_local_cluster(&self) -> bool {
         self.url.is_empty() && running_in(&self.dir.clone().unwrap_or_else(operate::default_dir)).is_none()
+    }
+
+    /// The peers of `retract up` share one machine, so no cut leaves one of them behind.
+    pub fn memory(&self) -> Memory {
+        self.token
+            .as_ref()
+            .filter(|_| !self.url.is_empty())
+            .map_or_else(Memory::default, |it| Memory::of(&self.url, it))
     }
 
     /// `kind` matters only where the token is made here.
@@ -155,13 +164,13 @@ async fn are_several_servers(client: &Client, silent: &[String]) -> bool {
 }
 
 /// The document with this ID, ID prefix or whole title, and all about it but its text.
-pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(Doc, api::Doc)> {
+pub async fn find_doc(client: &Client, memory: &Memory, name: &str, read: api::Read) -> Result<(Doc, api::Doc)> {
     if name.is_empty() {
         return Err(unknown("the document's name is empty".into()));
     }
     // Asking by ID touches one replica, and a list asks every peer.
-    let doc = client.doc(name).reading(read.clone());
-    if let Some(about) = found(doc.brief().await)? {
+    let doc = memory.doc(client, name).reading(read.clone());
+    if let Some(about) = found(brief(&doc).await?)? {
         return Ok((doc, about));
     }
     let by_prefix = api::ListDocs { prefix: Some(name.into()), ..Default::default() };
@@ -198,10 +207,39 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
         );
         return Err(retract_client::Error::from(api::Error::new(Code::Ambiguous, message)).into());
     }
-    let doc = client.doc(only("document", name, entries(docs))?);
-    let doc = doc.reading(read);
-    let about = doc.brief().await?;
+    let doc = memory.doc(client, &only("document", name, entries(docs))?).reading(read);
+    let about = brief(&doc).await??;
     Ok((doc, about))
+}
+
+/// Every server of a document lacks what was saved from here. It is forgotten, so the next call goes on without it.
+#[derive(Debug)]
+pub struct Gone;
+
+impl std::fmt::Display for Gone {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "what you last saved in this document is gone, as after a restore from an older backup; read it again",
+        )
+    }
+}
+
+async fn brief(doc: &Doc) -> Result<retract_client::Result<api::Doc>> {
+    let lack = match doc.brief().await {
+        Err(lack) if lack.code() == Some(Code::MissingChanges) => anyhow::Error::from(lack),
+        other => return Ok(other),
+    };
+    let replicas = doc.sharing(&Default::default()).brief().await?.replicas;
+    if replicas.iter().any(|it| !it.in_touch && !it.url.is_empty()) {
+        return Err(lack.context("no peer in reach has what you last saved in this document"));
+    }
+    // That may be another peer than those that lacked it.
+    let again = doc.brief().await;
+    if again.as_ref().is_err_and(|error| error.code() == Some(Code::MissingChanges)) {
+        doc.written().forget();
+        return Err(lack.context(Gone));
+    }
+    Ok(again)
 }
 
 pub async fn find_run(doc: &Doc, name: &str) -> Result<String> {

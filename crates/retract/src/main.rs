@@ -9,6 +9,7 @@ mod editor;
 mod mcp;
 mod operate;
 mod terminal;
+mod written;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

@@ -10,7 +10,7 @@ from . import replies
 from .decoding import decode
 from .errors import ClusterBehind, Refused, RetractError
 from .run import Run
-from .transport import Json, Transport
+from .transport import AFTER, Json, Transport
 
 # What a peer answers when it lacks a version, a run or the whole document.
 LACKING = ("missing_changes", "not_found")
@@ -40,12 +40,17 @@ def _dated(reply: WithSpots) -> WithSpots:
 
 
 class Document:
-    """A handle on one document. Its calls come after its own latest saved write, on whichever peer."""
+    """A handle on one document. Its calls come after its own saved writes, on whichever peer."""
 
     def __init__(self, transport: Transport, id: str, written: str | None) -> None:
         self.id = id
         self._transport = transport
-        self._written = written
+        # Together they hold every saved write. There are several only after writes that ran side by side.
+        self._versions = dict.fromkeys([written] if written else [])
+
+    @property
+    def _written(self) -> str | None:
+        return ",".join(list(self._versions)) or None
 
     def _get(self, *path: str, **query: Any) -> Json:
         with self._explaining():
@@ -72,13 +77,17 @@ class Document:
             raise
 
     def _write(self, *path: str, **body: Any) -> Json:
-        # An edit waits for its own base. Any other write would go through unaware that earlier ones are gone.
-        after = None if "base" in body else self._written
+        earlier = list(self._versions)
+        # An edit waits for its own base, unless it is a repeat.
+        after = None if earlier == [body.get("base")] and not body.get("key") else ",".join(earlier)
         with self._explaining():
             reply = self._transport.write(["docs", self.id, *path], after=after, **body)
-        # An unsaved version may die with its peer, and no other could then answer a read that waits for it.
-        if reply["saved"] and not body.get("dry_run"):
-            self._written = reply.get("version", self._written)
+        # A proxy may drop the header. An unsaved version may die with its peer, and a file's may be an older one.
+        named = reply.get("after" if path[0] in ("exports", "imports") else "version")
+        if version := reply.pop(AFTER, named if reply["saved"] and not body.get("dry_run") else None):
+            self._versions[version] = None
+            for held in set(earlier) - {version}:
+                self._versions.pop(held, None)
         return reply
 
     def read(self, at: str | None = None, *, view: replies.View | None = None) -> replies.Doc:
@@ -110,7 +119,7 @@ class Document:
     ) -> tuple[bytes, replies.Exported]:
         """A Word file, and the reply with its warnings. `since` makes it a redline, and `to` names the version `sent`."""
         shared = "shared" if comments else "none"
-        reply = self._past(
+        reply = self._write(
             "exports", at=at, since=since, to=to, comments=shared, confirm=confirm or None, dry_run=dry_run
         )
         return base64.b64decode(reply.pop("docx", "")), decode(replies.Exported, reply)
@@ -120,15 +129,7 @@ class Document:
     ) -> replies.Imported:
         """Takes in a Word file that has come back, as runs on the version that was sent in it, or on `base`."""
         file = {"docx": base64.b64encode(docx).decode(), "from": sender}
-        return decode(replies.Imported, self._past("imports", base=base, dry_run=dry_run, **file))
-
-    def _past(self, call: str, **body: Any) -> Json:
-        """A write whose reply names an older version, which may lack this handle's writes."""
-        with self._explaining():
-            reply = self._transport.write(["docs", self.id, call], after=self._written, **body)
-        if reply["saved"]:
-            self._written = reply.get("after", self._written)
-        return reply
+        return decode(replies.Imported, self._write("imports", base=base, dry_run=dry_run, **file))
 
     def search(self, phrase: str, limit: int | None = None) -> replies.Matches:
         return decode(replies.Matches, self._get("search", q=phrase, limit=limit))

@@ -380,6 +380,7 @@ class Doc:
     authors: list[str] | None
     lost_changes: bool
     format: DocFormat
+    others_unknown: bool
     plain: bool
     view: View | None
 

@@ -35,6 +35,7 @@ LONGEST_PAUSE = 0.5
 # A client that is far from every peer waits this long at most.
 SLOWEST_PULSE = 7.5
 CONNECT_TIMEOUT = 5
+PROBES_AT_ONCE = 64
 # A write goes at once only to a peer that has answered within this many seconds.
 FRESH = 10
 READ_TIMEOUT = 90
@@ -44,6 +45,8 @@ OVERDUE = 7
 PER_BYTE = 32e-6
 # So many of the caller's own keys are remembered, in case it sends one again.
 MOST_KEYS = 10_000
+# The header of a saved write that gives the next call's `after`. Its reply has it under this name.
+AFTER = "Retract-After"
 # A gateway refuses with these statuses too, but a peer has only one code for each. It checks these before a key.
 ONLY_CODES = {401: "unauthorized", 403: "forbidden", 404: "not_found"}
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
@@ -177,36 +180,57 @@ class Transport:
     def leave_cut_off_peer(self) -> None:
         """Moves to a peer that can save, if the one in use says that it cannot."""
         first, *others = self._urls
-        if not others or self._is_ready(first) is not False:
+        if not others or self._health(first).get("ready") is not False:
             return
-        self._prefer(self._ready(others))
+        self._prefer(self._ready(others, first))
 
-    def _ready(self, urls: Sequence[str]) -> list[str]:
-        with ThreadPoolExecutor() as threads:
-            return [url for url, ready in zip(urls, threads.map(self._is_ready, urls), strict=True) if ready]
+    def _ready(self, urls: Sequence[str], failed: str | None) -> list[str]:
+        """The first that is ready, if any. A machine's peers share its faults, so those beside `failed` come last."""
+        failed = failed if len(urls) > 1 else None
+        threads = ThreadPoolExecutor(PROBES_AT_ONCE)
+        try:
+            answers = threads.map(self._health, [failed, *urls] if failed else urls)
+            avoided = next(answers).get("machine") if failed else None
+            beside = []
+            for url, health in zip(urls, answers, strict=True):
+                if health.get("ready") and not (avoided and health.get("machine") == avoided):
+                    return [url]
+                beside += [url] if health.get("ready") else []
+            return beside[:1]
+        finally:
+            threads.shutdown(wait=False, cancel_futures=True)
+
+    def _move_on(self, left: Sequence[str], has_answered: bool) -> None:
+        """In turn, a call would try every peer of a failed machine. A silent first peer is left without delay."""
+        others = [url for url in self._urls if url not in left]
+        if len(others) > 1 and (has_answered or len(left) > 1):
+            self._prefer(self._ready(others, left[-1] if has_answered else None))
 
     def _prefer(self, urls: Sequence[str]) -> None:
         with self._lock:
             self._urls = sorted(self._urls, key=lambda each: urls.index(each) if each in urls else len(urls))
 
-    def _is_ready(self, url: str) -> bool | None:
+    def _health(self, url: str) -> Json:
+        """Empty without a peer's answer."""
         try:
             reply = self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=2 * PULSE))
-            return bool(json.loads(reply.data)["ready"])
-        except (HTTPError, ValueError, LookupError, TypeError):
-            return None
+            health = json.loads(reply.data)
+        except (HTTPError, ValueError):
+            return {}
+        return {**health, "machine": reply.headers.get("Retract-Machine")} if isinstance(health, dict) else {}
 
     def _call(self, method: str, route: str, body: bytes | None, tries: _Tries) -> Json:
         deadline, pause, tried, strangers = time.monotonic() + self._patience, 0.02, 0, 0
         uncertain = gave_up = has_left = False
         unsaved: Unsaved | None = None
         lacking: Refused | None = None
+        left: list[str] = []
         # Only once, so that a call which is merely slow still gets its answer.
         overdue = OVERDUE if self._patience else math.inf
         while True:
             url, peers = (tries.cut_off[0], 1) if tries.alone else (self._urls[0], len(self._urls))
             tried += 1
-            asked = 0.0
+            asked, has_answered, next_in_turn = 0.0, False, self._urls[1:2]
             try:
                 # Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
                 began, (last_url, earned) = time.monotonic(), self._last
@@ -232,6 +256,7 @@ class Transport:
                 if isinstance(error, _Overdue):
                     overdue, deadline = math.inf, max(deadline, time.monotonic() + 2 * LONGEST_PAUSE)
             else:
+                has_answered = True
                 self._note_answer(url, time.monotonic() - began, seems_far=gave_up or earned > PULSE)
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
                 tries.note(url, status, reply["error"] if status >= 300 else {})
@@ -246,7 +271,7 @@ class Transport:
                     # A peer that misses several holders may lack saved work, so one that is ready gets to say.
                     refusal = Refused(reply["error"])
                     may_leave = len(refusal.unreachable) > 1 and not (has_left or tries.alone)
-                    if not (ready := self._ready([other for other in self._urls if may_leave and other != url])):
+                    if not (ready := self._ready([other for other in self._urls if may_leave and other != url], url)):
                         raise unsaved or _marked(refusal, uncertain)
                     self._prefer(ready)
                     has_left = True
@@ -259,12 +284,16 @@ class Transport:
             if tries.cut_off and not (tries.in_doubt or tries.alone or tries.has_strayed or asked):
                 # A peer that is not ready could leave the write in doubt, and then none could take it alone.
                 tries.cut_off.append(url)
-                ready = self._ready([other for other in self._urls if other not in tries.cut_off])
+                ready = self._ready([other for other in self._urls if other not in tries.cut_off], url)
                 self._prefer(ready or tries.cut_off[:1])
                 tries.alone, lacking = not ready, None
                 continue
             if not asked and not tries.alone:
                 self._demote(url)
+            # Otherwise the peer has named others.
+            if not asked and tried < peers and self._urls[:1] == next_in_turn:
+                left.append(url)
+                self._move_on(left, has_answered)
             if lacking and tried >= peers:
                 raise unsaved or _marked(lacking, uncertain)
             if asked or tried >= peers:
@@ -329,7 +358,10 @@ class Transport:
             self._learn(fitter)
             self._prefer(fitter)
             tries.has_moved = True
-        return response.status, _read(url, response.status, b"".join(parts))
+        reply = _read(url, response.status, b"".join(parts))
+        if after := response.headers.get(AFTER):
+            reply[AFTER] = after
+        return response.status, reply
 
     def _answers(self, url: str, limit: float) -> bool:
         try:

@@ -212,6 +212,7 @@ impl Session {
                 while let Some(edit) = self.unsaved.front_mut().filter(|edit| edit.n <= saved.n)
                     && let Some(version) = edit.version.take()
                 {
+                    self.doc.written().note(&version, &self.base);
                     (self.base, self.saved) = (version, edit.n);
                     self.unsaved.pop_front();
                     self.owed_since = Instant::now();

@@ -15,7 +15,7 @@ const fn value(text: &'static str) -> HeaderValue {
 }
 
 static API: [(HeaderName, HeaderValue); 5] = [
-    (header::ACCESS_CONTROL_EXPOSE_HEADERS, value(retract_api::headers::ELSEWHERE)),
+    (header::ACCESS_CONTROL_EXPOSE_HEADERS, value("retract-elsewhere, retract-after, retract-machine")),
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, value("*")),
     (header::CACHE_CONTROL, value("no-store")),
     (header::CONTENT_SECURITY_POLICY, value("default-src 'none'; frame-ancestors 'none'")),

@@ -81,6 +81,7 @@ impl Session {
         let enter = |node: &mut Node, now| {
             check_access(node, doc, &handle.caller)?;
             let (replicas, peer) = (views::replicas(node, now, doc), node.profile().name.clone());
+            let others_unknown = node.has_unwatched_servers(doc);
             let (unsaved_ms, authors) = (node.unsaved_ms(now, doc), views::readers(node, doc));
             let (version, welcome) = node.read(now, doc, |document| {
                 let since = since.filter(|since| !hello.write_only && !document.is_far_back(since));
@@ -95,6 +96,7 @@ impl Session {
                     title: views::title(document),
                     authors,
                     replicas,
+                    others_unknown,
                     peer,
                     read_only: handle.caller.0.read_only,
                     unsaved_ms,

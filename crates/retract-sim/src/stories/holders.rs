@@ -131,6 +131,20 @@ fn create_on_both_sides(newcomers: usize) {
     });
 }
 
+/// Its reads could not name those who save the same keyed create behind a cut.
+#[test]
+fn a_large_clusters_peer_says_that_it_does_not_know_of_servers_that_it_does_not_watch() {
+    for (small_cluster, is_unknown) in [(2, true), (64, false)] {
+        play_on(5, setup(Tuning { small_cluster, ..Tuning::default() }, Options::default()), async move |sim, ada| {
+            let (doc, _) = create(sim, 0, 0).await;
+            pass(sim, 5).await;
+            let read: Doc = ada.require(0, &Request::get_in(doc, "")).await.unwrap();
+            assert!(read.replicas.iter().all(|it| it.in_touch));
+            assert_eq!(read.others_unknown, is_unknown);
+        });
+    }
+}
+
 /// One holder seats strangers and saves with them. Then it forgets that, while they are off.
 #[test]
 fn a_disk_that_is_put_back_hides_no_holder_that_it_alone_had_seated() {

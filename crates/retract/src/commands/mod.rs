@@ -21,8 +21,9 @@ use std::time::Duration;
 use anyhow::Result;
 use retract_client::{Client, Doc, api};
 
-use crate::connect::{Connection, find_doc};
+use crate::connect::{Connection, Gone, find_doc};
 use crate::terminal::{self, say};
+use crate::written::Memory;
 pub use documents::read_file;
 
 /// The exit code of a command that did its work, but found something unsaved, unsafe or unfinished.
@@ -110,6 +111,7 @@ trait Action: clap::Args {
 
 struct Context {
     client: Client,
+    memory: Memory,
     json: bool,
 }
 
@@ -160,7 +162,13 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 impl<T: Action> Call<T> {
     async fn run(self) -> Result<ExitCode> {
         let result = match self.connection.client(retract_peer::access::Kind::Person) {
-            Ok(client) => self.arguments.run(&Context { client: client.patience(PATIENCE), json: self.json }).await,
+            Ok(client) => {
+                let context =
+                    Context { client: client.patience(PATIENCE), memory: self.connection.memory(), json: self.json };
+                let result = self.arguments.run(&context).await;
+                context.memory.store();
+                result
+            }
             Err(error) => Err(error),
         };
         match result {
@@ -176,7 +184,14 @@ impl<T: Action> Call<T> {
 impl Context {
     async fn find(&self, name: &DocName) -> Result<(Doc, api::Doc)> {
         let read = api::Read { stale: name.stale, ..Default::default() };
-        let (doc, about) = find_doc(&self.client, &name.doc, read).await?;
+        let find = || find_doc(&self.client, &self.memory, &name.doc, read.clone());
+        let (doc, about) = match find().await {
+            Err(error) if error.is::<Gone>() => {
+                render::warn(&Gone.to_string());
+                find().await?
+            }
+            found => found?,
+        };
         if let Some(warning) = crate::connect::out_of_touch(&about) {
             render::warn(&warning);
         }

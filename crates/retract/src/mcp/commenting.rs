@@ -25,8 +25,11 @@ impl Tools {
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn comment(&self, Parameters(call): Parameters<arguments::Comment>) -> CallToolResult {
         let arguments::Comment { doc, text, find, clause, reply_to, key, alone } = call;
-        self.on_doc(&doc, async |doc, _| {
+        self.on_doc(&doc, async |doc, about| {
             let doc = repeats::vouched(doc, alone);
+            if clause.is_some() && self.last_read.is_kept() {
+                self.last_read.require(&doc, &about).await?;
+            }
             let key = key.or_else(|| Some(repeats::key_of(&("comment", &text, &find, &clause, &reply_to))));
             let made = match (reply_to, &find) {
                 (None, Some(_)) => {

@@ -1,9 +1,10 @@
-//! The MCP server: tools for agents, as a thin layer over the HTTP API. It keeps nothing between calls.
+//! The MCP server: tools for agents, as a thin layer over the HTTP API. `/mcp` keeps nothing between calls.
 
 mod arguments;
 mod batches;
 mod blanks;
 mod commenting;
+mod naming;
 mod paging;
 mod reading;
 mod repeats;
@@ -25,6 +26,8 @@ use rmcp::{ErrorData, RoleServer, ServerHandler, tool_handler};
 use serde_json::{Value, json};
 
 use crate::connect::find_doc;
+use crate::written::Memory;
+use naming::LastRead;
 use paging::page;
 pub use transport::{Serve, routes};
 
@@ -43,6 +46,8 @@ const INSTRUCTIONS: &str = "Retract is a shared editor. People type in these doc
 struct Tools {
     client: Client,
     author: String,
+    memory: Memory,
+    last_read: LastRead,
 }
 
 #[tool_handler(router = Self::all())]
@@ -81,8 +86,8 @@ impl Tools {
     }
 
     /// Fails unless the cluster accepts the client's token.
-    async fn new(client: Client) -> retract_client::Result<Self> {
-        Ok(Self { author: client.me().await?.author, client })
+    async fn new(client: Client, memory: Memory, last_read: LastRead) -> retract_client::Result<Self> {
+        Ok(Self { author: client.me().await?.author, client, memory, last_read })
     }
 
     /// Runs a tool on a document. Whatever the outcome, the reply says if the agent's latest run was taken back.
@@ -90,7 +95,7 @@ impl Tools {
     where
         F: Future<Output = Result<Value>>,
     {
-        let (doc, about) = match find_doc(&self.client, name, api::Read::default()).await {
+        let (doc, about) = match find_doc(&self.client, &self.memory, name, api::Read::default()).await {
             Ok(found) => found,
             Err(error) => return reply(Err(error), []),
         };
@@ -99,6 +104,7 @@ impl Tools {
         let runs = doc.runs(&latest).await.map(|list| list.runs).unwrap_or_default();
         let (lost_changes, out_of_touch) = (about.lost_changes, crate::connect::out_of_touch(&about));
         let mut result = tool(doc, about).await;
+        self.memory.store();
         if lost_changes && let Ok(Value::Object(body)) = &mut result {
             let message =
                 "A damaged disk has lost some of this document's edits, so its text may be incomplete. Tell your user.";
@@ -164,7 +170,10 @@ fn failure(error: &api::Error) -> Value {
         RateLimited => {
             "The peer is busy. Wait `retry_after_ms`, and repeat this call unchanged. It cannot take effect twice."
         }
-        MissingChanges | CatchingUp => "Repeat this call unchanged in a moment. It cannot take effect twice.",
+        MissingChanges => {
+            "Repeat this call unchanged in a moment, or do as the message says. It cannot take effect twice."
+        }
+        CatchingUp => "Repeat this call unchanged in a moment. It cannot take effect twice.",
         _ => "Nothing was changed.",
     };
     let by = error.reverted_by.as_ref();

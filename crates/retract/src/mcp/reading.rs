@@ -32,6 +32,7 @@ impl Tools {
     async fn outline(&self, Parameters(call): Parameters<arguments::Outline>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let api::Outline { version, title, len, mut clauses } = doc.outline().await?;
+            self.last_read.note(&doc, &version);
             clauses.retain(|clause| call.depth.is_none_or(|depth| clause.level <= depth));
             let entry = |clause: &api::Clause| {
                 let title = (clause.title != clause.name).then_some(&clause.title);
@@ -54,6 +55,7 @@ impl Tools {
             let (seen, before) = seen.as_deref().map(shown::split).unzip();
             let reading = shown_at(&doc, about.format, call.clause.as_deref(), seen).await?;
             let (Reading { clause, version, .. }, text) = (&reading, reading.shown());
+            self.last_read.note(&doc, version);
             let (part, length) = (text.chars().skip(skip).take(BUDGET).collect::<String>(), text.chars().count());
             let note = (is_continued && *version != about.version).then_some(
                 "This page is from the same version as the first. The document has changed since; changes_since says how.",
@@ -73,6 +75,7 @@ impl Tools {
         self.on_doc(&call.doc, async |doc, _| {
             let limit = fetched(call.from.as_ref()).min(api::limits::PAGE);
             let found = doc.search(&api::Search { q: call.phrase, limit: Some(limit) }).await?;
+            self.last_read.note(&doc, &found.version);
             let listed = found.total.min(api::limits::PAGE);
             let mut matches = page_of(BUDGET, listed as usize, found.matches.iter().map(excerpt), call.from.as_ref());
             matches["total"] = found.total.into();
@@ -94,6 +97,7 @@ impl Tools {
                 limit: Some(fetched(call.from.as_ref())),
             };
             let api::Changes { version, hunks, total, .. } = doc.changes_with(&query).await?;
+            self.last_read.note(&doc, &version);
             let changes = page_of(BUDGET, total as usize, hunks.iter().map(hunk), call.from.as_ref());
             Ok(json!({ "version": version, "changes": changes }))
         })

@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use tokio::sync::OnceCell;
 use tower::ServiceExt as _;
 
-use super::{Tools, batches};
+use super::{LastRead, Tools, batches};
 use crate::connect::Connection;
 
 /// How long the start waits to learn whether the cluster refuses the token.
@@ -62,7 +62,9 @@ impl SigningIn {
     async fn signed_in(&self) -> anyhow::Result<&Tools> {
         let sign_in = || async {
             let client = self.connection.client(Kind::Agent)?;
-            Tools::new(client).await.context("cannot sign in to the cluster")
+            Tools::new(client, self.connection.memory(), LastRead::kept())
+                .await
+                .context("cannot sign in to the cluster")
         };
         self.tools.get_or_try_init(sign_in).await
     }
@@ -132,7 +134,11 @@ async fn serve(
 ) -> Response {
     let bearer = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let token = bearer.and_then(|value| value.split_once(' ')).map_or("", |(_, token)| token);
-    let tools = match async { Tools::new(pool.clone()?.with_token(token)).await }.await {
+    let tools = match async {
+        Tools::new(pool.clone()?.with_token(token), Default::default(), LastRead::default()).await
+    }
+    .await
+    {
         Ok(tools) => tools,
         Err(error) => {
             let error = crate::as_api_error(&error.into());

@@ -7,7 +7,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{BUDGET, Tools, arguments, page, repeats, reviewing, shown, with_advice};
+use super::{BUDGET, Tools, arguments, naming, page, repeats, reviewing, shown, with_advice};
 use crate::connect::find_run;
 
 #[tool_router(router = writing, vis = "pub(super)")]
@@ -26,11 +26,11 @@ impl Tools {
     /// Others' edits elsewhere do not matter. If a quote fails, the reply has the passages to quote instead.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, _| {
+        self.on_doc(&call.doc, async |doc, about| {
             let doc = repeats::vouched(doc, call.alone);
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
             let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write(&doc, &call.run, (edits, call.renumber), call.version, call.key).await
+            self.write((&doc, &about), &call.run, (edits, call.renumber), call.version, call.key).await
         })
         .await
     }
@@ -39,10 +39,10 @@ impl Tools {
     /// It is refused if someone has edited the clause since you read it, and the reply has the clause as it is now.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
-        let result = self.on_doc(&call.doc, async |doc, _| {
+        let result = self.on_doc(&call.doc, async |doc, about| {
             let read = Some(shown::split(&call.version).1);
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause), read })];
-            self.write(&doc, &call.run, (edits, call.renumber), Some(call.version), call.key)
+            self.write((&doc, &about), &call.run, (edits, call.renumber), Some(call.version), call.key)
                 .await
                 .map_err(showing_clause)
         });
@@ -53,7 +53,7 @@ impl Tools {
     /// No typed number changes without `renumber`.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn move_clause(&self, Parameters(call): Parameters<arguments::MoveClause>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, _| {
+        self.on_doc(&call.doc, async |doc, about| {
             let doc = repeats::vouched(doc, call.alone);
             let place = |clause, find| Some(api::Named { clause, find }).filter(|it| *it != api::Named::default());
             let edit = api::Relocate {
@@ -61,7 +61,14 @@ impl Tools {
                 before: place(call.before, call.before_text),
                 after: place(call.after, call.after_text),
             };
-            self.write(&doc, &call.run, (vec![api::Edit::Relocate(edit)], call.renumber), call.version, call.key).await
+            self.write(
+                (&doc, &about),
+                &call.run,
+                (vec![api::Edit::Relocate(edit)], call.renumber),
+                call.version,
+                call.key,
+            )
+            .await
         })
         .await
     }
@@ -69,11 +76,11 @@ impl Tools {
     /// Add a clause beside another. It gets the right number, later clauses are renumbered, and citations follow.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn add_clause(&self, Parameters(call): Parameters<arguments::AddClause>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, _| {
+        self.on_doc(&call.doc, async |doc, about| {
             let doc = repeats::vouched(doc, call.alone);
             let add_clause = api::NewClause { text: call.text, before: call.before, after: call.after };
             let edits = vec![api::Edit::AddClause(api::AddClause { add_clause })];
-            self.write(&doc, &call.run, (edits, true), call.version, call.key).await
+            self.write((&doc, &about), &call.run, (edits, true), call.version, call.key).await
         })
         .await
     }
@@ -98,12 +105,15 @@ impl Tools {
     /// No version is read in place of a missing `base`: a repeat of the call would read another, and make another change.
     async fn write(
         &self,
-        doc: &Doc,
+        (doc, about): (&Doc, &api::Doc),
         run: &str,
         (edits, renumber): (Vec<api::Edit>, bool),
         base: Option<String>,
         key: Option<String>,
     ) -> Result<Value> {
+        if base.is_none() && edits.iter().any(naming::names_a_clause) {
+            self.last_read.require(doc, about).await?;
+        }
         let (run, base) = (Some(find_run(doc, run).await?), base.map(shown::plain));
         let request = api::EditRequest { edits, run, base, renumber, key, ..Default::default() };
         let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };

@@ -149,7 +149,9 @@ impl Pin {
     pub async fn run(self, pinned: bool) -> Result<()> {
         // A pin belongs to one laptop, so the request must not fail over to another peer.
         let client = self.connection.client(Kind::Person)?.fixed();
-        let (_, about) = find_doc(&client, &self.doc, api::Read { stale: !pinned, ..Default::default() }).await?;
+        let (_, about) =
+            find_doc(&client, &Default::default(), &self.doc, api::Read { stale: !pinned, ..Default::default() })
+                .await?;
         client.pin(&about.id, pinned).await?;
         let state = if pinned { "is kept on this laptop, for working offline" } else { "is no longer pinned" };
         say!("{} ({}) {state}.", line(&about.title), short(&about.id));

@@ -29,6 +29,7 @@ pub fn binary() -> String {
 pub fn retract() -> Command {
     let mut command = Command::new(binary());
     command.env_remove("RETRACT_URL").env_remove("RETRACT_TOKEN").env_remove("RETRACT_DIR").env("NO_COLOR", "1");
+    command.env("XDG_CACHE_HOME", env!("CARGO_TARGET_TMPDIR"));
     command
 }
 

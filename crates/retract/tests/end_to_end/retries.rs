@@ -1,8 +1,8 @@
-//! Keyed writes that reach a peer which is cut off.
+//! Calls that reach a peer which is cut off, or behind.
 
 use retract_client::{Client, Doc, api};
 
-use crate::cluster::{Cluster, SOON, replace};
+use crate::cluster::{Cluster, SOON, replace, retract, succeed};
 
 /// Sends a request to peer 0 just after that is cut off, by a client that knows peer 1 too. Gives the name that it is saved under.
 async fn across_a_cut(cluster: &Cluster, doc: &str, send: impl AsyncFn(Doc) -> api::RevertReply) -> String {
@@ -96,4 +96,61 @@ async fn a_session_and_a_command_leave_a_server_that_cannot_save() {
     tokio::time::timeout(SOON, session.flush()).await.expect("it stays").unwrap();
     crate::cluster::succeed(&mut cluster.command(0, "ada", &["edit", &id, "days", "weeks"]));
     assert_eq!(cluster.agreed(&id, 1..3, SOON).await.text, "Pay in 60 weeks.");
+}
+
+fn quote(find: &str, replace: &str) -> Vec<api::Edit> {
+    vec![api::Edit::Quote(api::Quote { find: find.into(), replace: replace.into(), clause: None })]
+}
+
+/// An edit's version has only its base and itself, and a repeat's is an old one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handle_comes_after_all_its_saved_writes_whichever_was_the_last() {
+    let cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "One. Two. Three. Four.").await;
+    let (mut first, mut second) = (doc.start_run("").await.unwrap(), doc.start_run("").await.unwrap());
+    let rename = api::Rename { title: "Fees".into(), key: Some("k".into()), ..Default::default() };
+    doc.rename(rename.clone()).await.unwrap();
+    first.edit(quote("One", "1")).await.unwrap();
+    second.edit(quote("Two", "2")).await.unwrap();
+    let (third, fourth) = tokio::join!(first.edit(quote("Three", "3")), second.edit(quote("Four", "4")));
+    third.and(fourth).and(doc.rename(rename).await).unwrap();
+    let at = api::ReadDoc { at: doc.written().after(), ..Default::default() };
+    assert_eq!(doc.read_with(&at).await.unwrap().text, "1. 2. 3. 4.");
+
+    cluster.agreed(doc.id(), 0..3, SOON).await;
+    cluster.split(&[2]);
+    replace(&doc, "4", "5").await;
+    let stale =
+        cluster.only(2, "importer").doc(doc.id()).reading(api::Read { wait_ms: Some(100), ..Default::default() });
+    assert_eq!(stale.read().await.unwrap().text, "1. 2. 3. 4.");
+    let stale = stale.sharing(doc.written());
+    let edit = api::EditRequest { edits: quote("4", "6"), ..Default::default() };
+    for refusal in [stale.read().await.unwrap_err(), stale.edit(edit).await.unwrap_err()] {
+        assert_eq!(refusal.code(), Some(api::Code::MissingChanges));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_says_that_its_last_write_is_gone_after_a_restore_and_goes_on() {
+    let mut cluster = Cluster::start(3).await;
+    let id = cluster.import("Terms", "Pay within 30 days.").await.id().to_owned();
+    cluster.agreed(&id, 0..3, SOON).await;
+    let (url, token) = (cluster.peers[0].url.clone(), cluster.token("ada"));
+    let command = |words: &[&str]| {
+        let output = retract().args(words).args(["--url", &url, "--token", &token]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+    };
+    let backup = cluster.key().with_file_name("backup");
+    succeed(retract().args(["backup", "--dir"]).args([&cluster.peers[0].dir, &backup]));
+    command(&["edit", &id, "30", "60"]);
+    cluster.wipe(0..3);
+    succeed(retract().args(["restore", "--dir"]).args([&cluster.peers[0].dir, &backup]));
+    cluster.found(0);
+    cluster.start_all().await;
+    cluster.status_where(0, |status| status.safe).await;
+    for is_first in [true, false] {
+        let [text, warning] = command(&["cat", &id]);
+        assert_eq!((text.trim(), warning.contains("is gone")), ("Pay within 30 days.", is_first));
+    }
 }
