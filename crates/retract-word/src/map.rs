@@ -180,6 +180,10 @@ impl FrameKind {
         matches!(self, Self::Control(_) | Self::Link | Self::LinkField(_) | Self::Other)
     }
 
+    pub fn is_tabular(&self) -> bool {
+        matches!(self, Self::Table | Self::Row { .. } | Self::Cell { .. })
+    }
+
     /// Whether it holds a sequence of paragraphs and tables whose edges no line crosses.
     pub fn is_flow(&self) -> bool {
         matches!(self, Self::Story | Self::Note(_) | Self::Cell { .. })

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::{Mark, Note, Page, RewriteError};
+use super::{Mark, Note, OBJECT, Page, RewriteError};
 use crate::compare::{longest_rising, plain, with_quotes};
 use crate::span::Ruler;
 use crate::{Difference, Span, Splice};
@@ -24,6 +24,9 @@ pub struct Table {
     /// The old and the new lines of each cell that stays, in their new order.
     pub cells: Vec<[Range<usize>; 2]>,
 }
+
+/// New words, the number that each line of them was written with, and whether they have objects as U+FFFC.
+type Written<'a, T> = (T, &'a [Option<&'a str>], bool);
 
 /// A line of a stretch, with its end.
 struct Line {
@@ -76,7 +79,8 @@ impl Page {
     ) -> Result<Vec<Difference>, RewriteError> {
         let (new, rest) = (Vec::from_iter(new.split_inclusive('\n')), self.text.len() - span.bytes.end);
         let stretch = |page: &Self| Ruler::new(&page.text).span(span.bytes.start..page.text.len() - rest);
-        let seen = self.seen(span);
+        let seen_objects = new.iter().any(|line| line.contains(OBJECT));
+        let seen = self.as_written(span, seen_objects);
         let twins = FxHashSet::from_iter(seen.lines().map(str::trim).filter(|it| !it.is_empty()));
         let twins = FxHashSet::from_iter(new.iter().map(|it| it.trim()).filter(|it| twins.contains(it)));
         let is_gone = |line: &Line| matches!(line.place, Some((_, None)));
@@ -100,13 +104,14 @@ impl Page {
             return Err(RewriteError::OutsideCells);
         }
         // Quotation marks and spaces alone are changed only if nothing else is.
-        let is_reworded = !steps.is_empty() || differ_in_words(&page.seen(&stretch(&page)), &new.concat());
+        let is_reworded =
+            !steps.is_empty() || differ_in_words(&page.as_written(&stretch(&page), seen_objects), &new.concat());
         let (mut within, mut growth) = (Vec::new(), 0usize);
         for (own, lines) in &cells {
-            let (old, words) = (page.seen(own), new[lines.clone()].concat());
+            let (old, words) = (page.as_written(own, seen_objects), new[lines.clone()].concat());
             if old != words && (!is_reworded || differ_in_words(&old, &words)) {
                 let start = own.chars.start.wrapping_add(growth);
-                let steps = page.restate_cell(own, (&words, &numbers[lines.clone()]), is_reworded);
+                let steps = page.restate_cell(own, (&words, &numbers[lines.clone()], seen_objects), is_reworded);
                 let mut text = Vec::from_iter(page.text[own.bytes.clone()].chars());
                 let parted = |step: Difference| match step {
                     Difference::Splice(Splice { at, delete, insert })
@@ -128,8 +133,12 @@ impl Page {
         }
         let page = page.after(&within);
         let cells = Vec::from_iter(cells.into_iter().map(|(_, lines)| lines));
-        let around = page.restate_around(&stretch(&page), (new, numbers), tables, &cells, is_reworded)?;
+        let around = page.restate_around(&stretch(&page), (new, numbers, seen_objects), tables, &cells, is_reworded)?;
         Ok([steps, within, around].concat())
+    }
+
+    fn as_written(&self, span: &Span, seen_objects: bool) -> String {
+        if seen_objects { self.text[span.bytes.clone()].to_owned() } else { self.seen(span) }
     }
 
     fn placed_lines(&self, span: &Span, tables: &[Table]) -> Vec<Line> {
@@ -150,7 +159,12 @@ impl Page {
     }
 
     /// With offsets from the cell's start.
-    fn restate_cell(&self, cell: &Span, (new, numbers): (&str, &[Option<&str>]), is_reworded: bool) -> Vec<Difference> {
+    fn restate_cell(
+        &self,
+        cell: &Span,
+        (new, numbers, seen_objects): Written<&str>,
+        is_reworded: bool,
+    ) -> Vec<Difference> {
         let (old, Range { start, end }) = (&self.text[cell.bytes.clone()], cell.bytes.clone());
         let near = self.text.floor_char_boundary(start.saturating_sub(STYLE_REACH))
             ..self.text.floor_char_boundary(end + STYLE_REACH);
@@ -158,7 +172,7 @@ impl Page {
         let notes = self.notes_in(cell.chars.clone()).iter().map(|(at, note)| (at - cell.chars.start, note.clone()));
         let page = Self::of_word(old.to_owned(), notes.collect());
         let (mut steps, mut end) =
-            (page.restate(&Ruler::new(old).span(0..old.len()), &new, numbers, false), cell.chars.len());
+            (page.restate(&Ruler::new(old).span(0..old.len()), &new, numbers, seen_objects), cell.chars.len());
         for step in &mut steps {
             let Difference::Splice(Splice { at, delete, insert }) = step else { continue };
             // Behind its last line's end is the next cell.
@@ -174,7 +188,7 @@ impl Page {
     fn restate_around(
         &self,
         span: &Span,
-        (new, numbers): (Vec<&str>, &[Option<&str>]),
+        (new, numbers, seen_objects): Written<Vec<&str>>,
         tables: &[Table],
         cells: &[Range<usize>],
         is_reworded: bool,
@@ -207,7 +221,7 @@ impl Page {
         let (page, new) = (Self::of_word(text, notes), new.concat());
         if written.next().is_some() {
             return Err(RewriteError::OutsideCells);
-        } else if is_reworded && !differ_in_words(&page.seen(&own), &new) {
+        } else if is_reworded && !differ_in_words(&page.as_written(&own, seen_objects), &new) {
             return Ok(Vec::new());
         }
         let own_step = |mut step: Difference| {
@@ -240,7 +254,7 @@ impl Page {
             }
             Some(ours)
         };
-        let steps = page.restate(&own, &new, &numbers, false);
+        let steps = page.restate(&own, &new, &numbers, seen_objects);
         steps.into_iter().map(own_step).collect::<Option<_>>().ok_or(RewriteError::OutsideCells)
     }
 }

@@ -104,7 +104,7 @@ impl Source {
             };
             let refusal =
                 |why: NoSuchRow| Failure::new(Code::ReadOnly, why.to_string()).with(|it| it.edit = Some(index as u32));
-            let Some(own) = layout.without_view(chars, text).map_err(refusal)? else { continue };
+            let own = layout.without_view(chars, text).map_err(refusal)?;
             tables.insert(index, own.tables.into_iter().map(|(lines, cells)| Table { lines, cells }).collect());
             *text = own.text;
         }

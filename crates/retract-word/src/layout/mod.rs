@@ -11,6 +11,7 @@ mod references;
 mod rows;
 mod tokens;
 mod tree;
+mod unlining;
 mod unviewing;
 mod views;
 mod warnings;

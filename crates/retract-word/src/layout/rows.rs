@@ -18,7 +18,8 @@ pub(super) type Cells<'a> = Vec<&'a str>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "no table, row or column can be added to a Word document, and a row keeps all its cells; there is no place for the row {0:.80?}"
+    "no table, row or column can be added to a Word document, and a row keeps all its cells; there is no sure place for the row {0:.80?}. \
+     Only the `markdown` view says which line is which cell"
 )]
 pub struct NoSuchRow(pub String);
 

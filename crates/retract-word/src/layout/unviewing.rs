@@ -10,8 +10,11 @@ use rustc_hash::FxHashSet;
 
 use super::marks::{BREAK, Block, blocks_of, unmarked};
 use super::rows::{Cells, NoSuchRow, partners};
-use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, MOST_COLUMNS, spell};
+use super::unlining::{self, OldLine, Place, Table};
+use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, MOST_COLUMNS, NO_CELL, is_beside, spell};
 use super::{Cell, Layout, Paragraph, View};
+use crate::details::digest;
+use crate::map::FrameKind;
 use crate::reply::pairing::{Bag, Candidate, pair};
 use crate::{LINE_BREAK, OBJECT, ObjectKind, Track};
 
@@ -33,19 +36,18 @@ struct Piece<'a> {
     is_unseen: bool,
 }
 
-/// The old and the new lines of a cell.
-type Lines = [Range<usize>; 2];
-
 pub struct Unviewed {
     pub text: String,
-    /// The old lines of each table, and the cells that stay in their new order. Empty unless the tables were written as such.
-    pub tables: Vec<(Range<usize>, Vec<Lines>)>,
+    /// The old lines of each table, and the old and new lines of the cells that stay, in their new order. Empty if those can
+    /// be compared line by line.
+    pub tables: Vec<Table>,
 }
 
 /// Takes a view's marks out of what its writer has sent.
 struct Reader<'a> {
     chars: &'a [char],
     is_markdown: bool,
+    has_inner_tables: bool,
     /// The words of the Markdown view, and how lines begin that are no headings.
     unchanged: FxHashSet<&'a str>,
     typed_starts: FxHashSet<String>,
@@ -72,8 +74,72 @@ fn is_made_from(markdown: &str, others: [&str; 2], new: &str) -> bool {
 }
 
 impl Layout<'_> {
-    /// `new` is to replace some characters of the text. `None` if it needs no change, since it has no marks of a view.
-    pub fn without_view(&self, range: Range<u32>, new: &str) -> Result<Option<Unviewed>, NoSuchRow> {
+    /// `new` is to replace some characters of the text.
+    pub fn without_view(&self, range: Range<u32>, new: &str) -> Result<Unviewed, NoSuchRow> {
+        let unviewed = self.without_marks(range.clone(), new)?;
+        let Unviewed { text, mut tables } =
+            unviewed.unwrap_or_else(|| Unviewed { text: new.to_owned(), tables: Vec::new() });
+        let Some((first, old)) = self.old_lines(range).filter(|_| !text.trim().is_empty()) else {
+            return Ok(Unviewed { text, tables });
+        };
+        let (new, from) =
+            (Vec::from_iter(text.split_terminator('\n')), |it: &Range<usize>| it.start - first..it.end - first);
+        for (lines, cells) in &mut tables {
+            let parts = cells.iter().map(|[was, now]| match new.get(now.clone()) {
+                Some(_) => unlining::within(&old, &new, [from(was), now.clone()], 0),
+                None => Ok(vec![[from(was), now.clone()]]),
+            });
+            (*lines, *cells) = (from(lines), parts.collect::<Result<Vec<_>, _>>()?.concat());
+        }
+        if tables.is_empty() {
+            tables = unlining::Reader::new(&old, &new, 0).tables()?;
+            if tables.iter().all(|table| is_as_it_was(table, &old, &new)) {
+                tables.clear();
+            }
+        }
+        for (lines, cells) in &mut tables {
+            cells.iter_mut().map(|[was, _]| was).chain([lines]).for_each(|it| *it = it.start + first..it.end + first);
+        }
+        Ok(Unviewed { text, tables })
+    }
+
+    /// Those of a stretch, and the index of the first. `None` unless it is whole lines, of several cells or of one and what is around it.
+    fn old_lines(&self, range: Range<u32>) -> Option<(usize, Vec<OldLine>)> {
+        let (chars, paragraphs) =
+            (Vec::from_iter(self.state.text().chars()), Vec::from_iter(self.paragraphs(range.clone())));
+        let (first, last) = (paragraphs.first()?, paragraphs.last()?);
+        if first.at != range.start
+            || last.at + last.len > range.end
+            || paragraphs.iter().all(|it| it.flow == first.flow || it.cell.is_none() && first.cell.is_none())
+        {
+            return None;
+        }
+        let line = |own: &Paragraph| {
+            let places = self.places(own);
+            let shape = |&[_, row, _]: &Place| {
+                let FrameKind::Row { cells, .. } = &self.map.frame(row).kind else { return 0 };
+                digest((
+                    self.map.skipped(row),
+                    Vec::from_iter(cells.iter().map(|&it| self.map.frame(it).kind.columns())),
+                ))
+            };
+            let plain = String::from_iter(&chars[own.at as usize..(own.at + own.len) as usize]);
+            OldLine {
+                spellings: [plain, spell(own, &chars, &(0..u32::MAX), View::Numbered)],
+                shapes: places.iter().map(shape).collect(),
+                places,
+            }
+        };
+        Some((chars[..first.at as usize].iter().filter(|&&c| c == '\n').count(), paragraphs.iter().map(line).collect()))
+    }
+
+    pub(super) fn places(&self, line: &Paragraph) -> Vec<Place> {
+        let path = self.line_of(self.token_at(line.at + line.len)).path.iter().copied();
+        Vec::from_iter(path.filter(|&it| self.map.frame(it).kind.is_tabular())).as_chunks().0.to_vec()
+    }
+
+    /// `None` if it needs no change, since it has no marks of a view.
+    fn without_marks(&self, range: Range<u32>, new: &str) -> Result<Option<Unviewed>, NoSuchRow> {
         let chars = Vec::from_iter(self.state.text().chars());
         let mut range = range.start..range.end.min(chars.len() as u32);
         if new.contains([OBJECT, TABLE]) || new.trim().is_empty() {
@@ -96,8 +162,9 @@ impl Layout<'_> {
             return Ok(None);
         }
         let (unchanged, typed_starts) = (markdown.split_whitespace().collect(), numbered.lines().map(start).collect());
-        let reader = Reader { chars: &chars, is_markdown, unchanged, typed_starts };
-        let (old, blocks) = (self.pieces(&paragraphs, &chars, &range, is_markdown), blocks_of(new));
+        let has_inner_tables = paragraphs.iter().any(|it| self.places(it).len() > 1);
+        let reader = Reader { chars: &chars, is_markdown, has_inner_tables, unchanged, typed_starts };
+        let (old, blocks) = (self.pieces(&paragraphs, &range, &reader), blocks_of(new));
         let is_edge = |at: u32| at == 0 || chars[at as usize - 1] == '\n';
         let ends_line =
             is_edge(range.end) || paragraphs.last().is_some_and(|it| it.cell.is_none() && it.at + it.len == range.end);
@@ -122,9 +189,8 @@ impl Layout<'_> {
     fn pieces<'a>(
         &self,
         paragraphs: &'a [Paragraph],
-        chars: &[char],
         range: &Range<u32>,
-        is_markdown: bool,
+        &Reader { chars, is_markdown, has_inner_tables, .. }: &Reader,
     ) -> Vec<Piece<'a>> {
         let first = chars[..range.start as usize].iter().filter(|&&c| c == '\n').count();
         let (outer, mut plain, mut pieces) =
@@ -133,16 +199,19 @@ impl Layout<'_> {
             let spelt = |paragraph: &Paragraph| spell(paragraph, chars, range, View::Numbered);
             let is_cell = is_markdown && outer(&cell[0]).is_some();
             let mut needs_piece = is_cell && cell.iter().all(|it| spelt(it).trim().is_empty());
-            for (paragraph, (own, line)) in cell.iter().zip(plain.by_ref()) {
+            let has_bar = cell.chunk_by(is_beside).flat_map(|beside| beside.iter().map(|_| beside.len() > 1));
+            for ((paragraph, has_bar), (own, line)) in cell.iter().zip(has_bar).zip(plain.by_ref()) {
                 let (own, shown, is_left_out) = (spelt(&own), spelt(paragraph), self.is_left_out(paragraph));
                 let piece = Piece { line, cell: outer(paragraph).filter(|_| !is_left_out), ..Piece::default() };
-                if is_left_out || is_markdown && shown.trim().is_empty() && !std::mem::take(&mut needs_piece) {
+                if is_left_out
+                    || is_markdown && shown.trim().is_empty() && !has_bar && !std::mem::take(&mut needs_piece)
+                {
                     pieces.push(Piece { own, end: "\n", is_unseen: true, ..piece });
                     // The numbered view has an empty line for it.
                     pieces.extend((!is_markdown).then(Piece::default));
                     continue;
                 }
-                let cut = |line| if is_cell { lines_of_cell(line) } else { vec![(line, "\n")] };
+                let cut = |line| if is_cell { lines_of_cell(line, has_inner_tables) } else { vec![(line, "\n")] };
                 for ((own, end), (shown, _)) in cut(&own).into_iter().zip(cut(&shown)) {
                     let (own, shown) = (own.to_owned(), shown.to_owned());
                     pieces.push(Piece { end, own, shown, paragraph: Some(paragraph), ..piece });
@@ -151,6 +220,14 @@ impl Layout<'_> {
         }
         pieces
     }
+}
+
+/// Whether a table has its old lines in their old order.
+fn is_as_it_was((lines, cells): &Table, old: &[OldLine], new: &[&str]) -> bool {
+    let [was, now] = [0, 1].map(|side| cells.iter().flat_map(move |it| it[side].clone()));
+    was.eq(lines.clone())
+        && now.clone().count() == lines.len()
+        && lines.clone().zip(now).all(|(was, now)| old[was].spellings.iter().any(|it| it == new[now]))
 }
 
 fn start(line: &str) -> String {
@@ -252,7 +329,7 @@ impl Reader<'_> {
                 out += &if *words == piece.shown { own.clone() } else { piece.with_letters(words, chars) };
             } else if was.is_some() && words.trim() == seen(piece).replace(BREAK, "\u{2028}").trim() {
                 out += own;
-            } else if was.is_none() && words.is_empty() {
+            } else if was.is_none() && words.is_empty() && !self.has_inner_tables {
                 continue;
             } else {
                 let item = bullet.zip(words.strip_prefix("- ")).filter(|_| !bare.starts_with("- "));
@@ -283,7 +360,8 @@ impl Reader<'_> {
     fn pieces_of_cell(&self, cell: &str) -> Vec<String> {
         let is_merged = [MERGED_WITH_ABOVE, MERGED_WITH_LEFT].contains(&cell);
         let words = if is_merged { String::new() } else { unmarked(cell, &self.unchanged) };
-        lines_of_cell(&words).into_iter().map(|(line, _)| line.to_owned()).collect()
+        let lines = lines_of_cell(&words, self.has_inner_tables).into_iter().map(|(line, _)| line);
+        lines.filter(|line| ![MERGED_WITH_LEFT, NO_CELL].contains(line)).map(str::to_owned).collect()
     }
 }
 
@@ -337,18 +415,24 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// Each with what ends it. A blank one is a part of its neighbour.
-fn lines_of_cell(cell: &str) -> Vec<(&str, &'static str)> {
+/// Each with what ends it. A blank one is a part of its neighbour, unless it is a cell of a table within this one. Only where there
+/// are such tables do bars part lines.
+fn lines_of_cell(cell: &str, has_tables: bool) -> Vec<(&str, &'static str)> {
     let (mut lines, mut start, last) = (Vec::new(), 0, cell.trim_end().len());
-    let mut has_words = false;
+    let (mut has_words, mut follows_bar) = (false, false);
+    let bar = |at: usize| {
+        let edges = [(" | ", true), ("| ", at == 0), (" |", at + 2 == cell.len()), ("|", cell.len() == 1)];
+        edges.into_iter().find(|&(bar, fits)| has_tables && fits && cell[at..].starts_with(bar)).map(|it| it.0)
+    };
     for (at, c) in cell.char_indices() {
-        match ["\u{2028}", BREAK, " | "].into_iter().find(|end| cell[at..].starts_with(end) && at + end.len() < last) {
+        let ends_line = |end: &&str| cell[at..].starts_with(end) && at + end.len() < last && (has_words || follows_bar);
+        match bar(at).or(["\u{2028}", BREAK].into_iter().find(ends_line)) {
             _ if at < start => {}
-            Some(end) if has_words => {
+            Some(end) => {
                 lines.push((&cell[start..at], end));
-                (start, has_words) = (at + end.len(), false);
+                (start, has_words, follows_bar) = (at + end.len(), false, end.contains('|'));
             }
-            _ => has_words |= !c.is_whitespace(),
+            None => has_words |= !c.is_whitespace(),
         }
     }
     lines.push((&cell[start..], "\n"));

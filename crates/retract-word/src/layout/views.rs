@@ -12,6 +12,7 @@ use crate::{LINE_BREAK, OBJECT, ObjectKind};
 pub(crate) const MOST_COLUMNS: usize = 63;
 pub(super) const MERGED_WITH_ABOVE: &str = "(merged with above)";
 pub(super) const MERGED_WITH_LEFT: &str = "(merged with left)";
+pub(super) const NO_CELL: &str = "(no cell)";
 /// The outermost tables are counted from here, above the numbers that [`Paragraph`]s have.
 const OUTERMOST: u32 = u32::MAX / 2;
 
@@ -52,7 +53,7 @@ impl Layout<'_> {
                     let signs = only.heading.map(|level| "#".repeat(level.min(6).into()) + " ");
                     out += &format!("{}{}\n", signs.unwrap_or_default(), line(only).trim_start());
                 }
-                _ => out += &grid(block, &outer, widths, line),
+                _ => out += &grid(block, &outer, |it| self.places(it).len() < 2, widths, line),
             }
             out.push('\n');
         }
@@ -112,22 +113,35 @@ impl Layout<'_> {
     }
 }
 
+/// Whether two lines are in neighbouring cells.
+pub(super) fn is_beside(a: &Paragraph, b: &Paragraph) -> bool {
+    a.cell.zip(b.cell).is_some_and(|(a, b)| (a.table, a.row) == (b.table, b.row) && a != b)
+}
+
 /// Each row of a table within a cell is one line of that cell.
 fn grid(
     paragraphs: &[Paragraph],
     outer: impl Fn(&Paragraph) -> Option<Cell>,
+    is_outermost: impl Fn(&Paragraph) -> bool,
     width: impl Fn(Cell) -> usize,
     line: impl Fn(&Paragraph) -> String,
 ) -> String {
     let mut rows = Vec::new();
     for row in paragraphs.chunk_by(|a, b| outer(a).map(|cell| cell.row) == outer(b).map(|cell| cell.row)) {
         let mut cells = vec![(Vec::<String>::new(), 0); outer(&row[0]).map_or(0, &width)];
-        let is_beside = |a: &Paragraph, b: &Paragraph| {
-            outer(a) == outer(b)
-                && a.cell.zip(b.cell).is_some_and(|(a, b)| (a.table, a.row) == (b.table, b.row) && a != b)
-        };
-        for (beside, cell) in row.chunk_by(is_beside).filter_map(|beside| Some((beside, outer(&beside[0])?))) {
-            let words = Vec::from_iter(beside.iter().map(&line)).join(" \\| ");
+        let beside = row.chunk_by(|a, b| outer(a) == outer(b) && is_beside(a, b));
+        for (beside, cell) in beside.filter_map(|beside| Some((beside, outer(&beside[0])?))) {
+            let padded = |own: &Paragraph| {
+                let inner = own.cell.filter(|it| !is_outermost(own) && it.skipped + it.span > 1);
+                let starts = |it: &Cell| it.column == 0 && std::ptr::eq(own, &beside[0]);
+                let before = std::iter::repeat_n(NO_CELL, inner.filter(starts).map_or(0, |it| it.skipped as usize));
+                let after = std::iter::repeat_n(
+                    MERGED_WITH_LEFT,
+                    inner.map_or(0, |it| (it.span as usize).clamp(1, MOST_COLUMNS) - 1),
+                );
+                Vec::from_iter(before.chain([&line(own)[..]]).chain(after)).join(" \\| ")
+            };
+            let words = Vec::from_iter(beside.iter().map(padded)).join(" \\| ");
             cells.resize_with(cells.len().max(cell.column as usize + 1), Default::default);
             let (lines, further) = &mut cells[cell.column as usize];
             match cell.is_covered {

@@ -161,7 +161,7 @@ fn a_row_that_starts_late_has_its_cells_under_their_headings() {
     let (state, map) = (draft.state(), &draft.opened.map);
     let rewritten =
         |new: &str| retract_word::Layout::new(map, &state).without_view(0..99, &view.replace("|  | 900", new));
-    assert_eq!(rewritten("|  | 950").unwrap().unwrap().text, "Item\nDeposit\nBalance\n950\nEnd\n");
+    assert_eq!(rewritten("|  | 950").unwrap().text, "Item\nDeposit\nBalance\n950\nEnd\n");
     assert!(rewritten("| 50 | 900").is_err());
 }
 
