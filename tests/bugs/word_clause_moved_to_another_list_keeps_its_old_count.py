@@ -1,8 +1,6 @@
 """A clause of a Word file that moves beside a clause of another list still counts in its old list. It shows a number out
 of sequence, and if it moves up, every clause of its old list gets another number. `renumber` neither helps nor warns."""
 
-# open: clients3-11
-
 from _lists import LISTS, part
 from _peers import verdict
 from _word import Doc, control, p, settled, word_file

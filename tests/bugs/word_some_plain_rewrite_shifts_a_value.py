@@ -1,5 +1,5 @@
 """Seeded rewrites move, drop and reword rows, in a view that does not say which line is which cell: the plain text, the
-numbered view, and any view for a table within a cell. Each value must land in its cell. A new row is refused. `SCRIPT [SEEDS]`"""
+numbered view, a quote, and any view for a table within a cell. Each value must land in its cell. A new row is refused. `SCRIPT [SEEDS]`"""
 
 import copy
 import random
@@ -28,7 +28,9 @@ def some_rows(rng: random.Random) -> Rows:
 def written(block: Block) -> str:
     if not isinstance(block, str):
         return table(*(row(*(cell("".join(map(written, it))) for it in own)) for own in block), columns=len(block[0]))
-    return clause(block) if block.endswith(".") else p("See ", field("DOCPROPERTY x", "7")) if block == FIELD else p(block)
+    return (
+        clause(block) if block.endswith(".") else p("See ", field("DOCPROPERTY x", "7")) if block == FIELD else p(block)
+    )
 
 
 def lines(block: Block) -> list[str]:
@@ -45,19 +47,23 @@ def markdown(block: Block, is_inner: bool = False) -> str:
 
 
 def change(rng: random.Random, rows: Rows) -> None:
-    kind, own = rng.randrange(5), rng.choice(rows)
+    kind, own = rng.randrange(7), rng.choice(rows)
     if kind <= 1 and len(rows) > 1:
         rows.remove(own)
     elif kind <= 3:
         rows.remove(own)
         rows.insert(rng.randrange(len(rows) + 1), own)
+    elif kind == 4:
+        own[0][0] = rng.choice(["Other", f"{own[0][0]} fee"])
+    elif kind == 5 and len(words := rng.choice(own)) > 1:
+        words[1:2] = rng.choice([[], ["More words", words[1]]])
     else:
         rng.choice(own[1:])[0] = rng.choice(["300", "Lessor pays", "Buyer pays half"])
 
 
 def outcome(seed: int) -> str:
     rng = random.Random(seed)
-    first, second, view = some_rows(rng), some_rows(rng), rng.choice(["plain", "numbered", "markdown"])
+    first, second, view = some_rows(rng), some_rows(rng), rng.choice(["plain", "numbered", "markdown", "quote"])
     is_nested = view == "markdown" or rng.random() < 0.3
     outer: Rows = [[["Part"], ["Prices"]], [["A"], ["As below", second, "All net"]]]
     blocks: list[Block] = ["Fees are these.", first, FIELD, "Tax is on top.", outer if is_nested else second, "Signed"]
@@ -75,7 +81,13 @@ def outcome(seed: int) -> str:
     else:
         text = "".join(line + "\n" for it in new for line in lines(it))
         text = text.replace(FIELD, "See \ufffc") if view == "plain" else text
-    status, said = doc.attempt("/edits", edits=[{"text": text}], base=doc.get()["version"])
+    edit = {"text": text}
+    if view == "quote":
+        ends = [doc.view(), text]
+        edit = dict(
+            zip(("find", "replace"), (it[it.index("these.") : -1].replace("2. Tax", "Tax") for it in ends), strict=True)
+        )
+    status, said = doc.attempt("/edits", edits=[edit], base=doc.get()["version"])
     got = shape(doc.export()["docx"])
     if (status, got) == (409, old) if adds_row else got == blocks:
         return "right"

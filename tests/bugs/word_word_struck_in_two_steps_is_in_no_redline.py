@@ -4,8 +4,6 @@ change: Reject All gives the reversed clause. In one request the receipt says `c
 In the control the new word is `~~never~~`.
 """
 
-# open: fixes3-4
-
 from _peers import verdict
 from _word import Doc, clause, control, r, settled, word_file
 
@@ -18,7 +16,7 @@ def is_hidden(word, together):
     passages = doc.get(f"/runs/{reply['run']}/passages")["passages"]
     rejected = Doc(settled(doc.export(to="Acme", since="sent")["docx"], False)).view()
     print(doc.view().split("\n")[0], reply["changed"], len(passages), "Reject All:", rejected.split("\n")[0])
-    return rejected != before
+    return rejected != before or not passages or not reply["changed"]
 
 
 control(not is_hidden("never", True))

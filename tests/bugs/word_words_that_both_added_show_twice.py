@@ -1,7 +1,5 @@
 """Their reply adds words that we have added since we sent the file. They show twice, with a warning."""
 
-# open: K43
-
 from _peers import verdict
 from _word import Doc, altered, control, p, told, word_file
 

@@ -92,6 +92,17 @@ test("a click, an arrow and Tab find their place in a table, and no key joins tw
   expect(await ben.page.locator(".word-cell").count()).toBe(6);
 });
 
+test("a row that starts late has its cells under their headings", async () => {
+  const parts = partsOf(HIRE);
+  const late =
+    '<w:tr><w:trPr><w:gridBefore w:val="1"/></w:trPr><w:tc><w:p><w:r><w:t>950</w:t></w:r></w:p></w:tc></w:tr>';
+  parts["word/document.xml"] = parts["word/document.xml"]!.replace("</w:tbl>", `${late}</w:tbl>`);
+  const { ana } = await openWord(world, { file: zipped(parts) });
+  const box = async (hasText: string) => (await ana.page.locator(".word-cell", { hasText }).boundingBox())!;
+  const [heading, value] = [await box("Rate"), await box("950")];
+  expect(Math.abs(value.x - heading.x) + Math.abs(value.width - heading.width)).toBeLessThan(3);
+});
+
 test("any clicks and keys leave the table its cells, and each letter lands at the caret", async () => {
   const [{ doc, ana, ben }, random] = [await opened(), generator(SEED)];
   const keys = [

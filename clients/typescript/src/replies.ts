@@ -1006,6 +1006,10 @@ export interface Cell {
   column: number;
   row: number;
   /**
+   * How many of those its row leaves out before its first cell.
+   */
+  skipped?: number;
+  /**
    * How many columns of the table's grid it takes.
    */
   span: number;

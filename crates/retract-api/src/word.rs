@@ -123,6 +123,9 @@ pub struct Cell {
     pub column: u32,
     /// How many columns of the table's grid it takes.
     pub span: u32,
+    /// How many of those its row leaves out before its first cell.
+    #[serde(default)]
+    pub skipped: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

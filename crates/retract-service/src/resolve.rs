@@ -181,16 +181,15 @@ impl Resolver {
                 modelled = own;
                 placed
             };
+            let tables = self.tables.get(&index).map_or(&[][..], |it| it);
             let placed = match edit {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
                 Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
                 Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
-                Edit::Quote(quote) => replace_quote(page, quote, unit).map(keep_models),
-                Edit::Rewrite(rewrite) => {
-                    replace_whole(page, rewrite, self.tables.get(&index).map_or(&[], |it| it), unit).map(keep_models)
-                }
+                Edit::Quote(quote) => replace_quote(page, quote, tables, unit).map(keep_models),
+                Edit::Rewrite(rewrite) => replace_whole(page, rewrite, tables, unit).map(keep_models),
                 Edit::Restore(_) => Err(super::restoring::not_alone()),
             };
             let (differences, named) =
@@ -271,27 +270,31 @@ pub fn find_quote(page: &Page, quote: &str, clause: Option<&str>, unit: Unit) ->
     page.find_quote(quote, within?.as_ref()).map_err(|error| quote_failure(page, error, unit))
 }
 
-fn replace_quote(page: &Page, quote: &Quote, unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
+fn replace_quote(page: &Page, quote: &Quote, tables: &[Table], unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
     let passage = find_quote(page, &quote.find, quote.clause.as_deref(), unit)?;
-    let Restated { steps, modelled } =
-        page.replace_match(&passage, &quote.find, &quote.replace).map_err(|error| quote_failure(page, error, unit))?;
+    let Restated { steps, modelled } = match tables {
+        [] => page
+            .replace_match(&passage, &quote.find, &quote.replace)
+            .map_err(|error| quote_failure(page, error, unit))?,
+        _ => page
+            .replace_rows(&passage, [&quote.find, &quote.replace], tables)
+            .map_err(|error| Failure::new(rewrite_code(&error), error.to_string()))?,
+    };
     Ok(((steps, quoted(&passage, quote.clause.as_ref())), modelled))
 }
 
+fn rewrite_code(error: &RewriteError) -> Code {
+    if matches!(error, RewriteError::Look(_) | RewriteError::OutsideCells) { Code::ReadOnly } else { Code::Ambiguous }
+}
+
 fn replace_whole(page: &Page, rewrite: &Rewrite, tables: &[Table], unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
-    let code = |error: &RewriteError| {
-        if matches!(error, RewriteError::Look(_) | RewriteError::OutsideCells) {
-            Code::ReadOnly
-        } else {
-            Code::Ambiguous
-        }
-    };
     let Some(name) = &rewrite.clause else {
         if rewrite.read.is_some() {
             return Err(Failure::bad("`read` goes with `clause`; a whole text replaces all that its `base` has"));
         }
-        let Restated { steps, modelled } =
-            page.rewrite(&rewrite.text, tables).map_err(|error| Failure::new(code(&error), error.to_string()))?;
+        let Restated { steps, modelled } = page
+            .rewrite(&rewrite.text, tables)
+            .map_err(|error| Failure::new(rewrite_code(&error), error.to_string()))?;
         return Ok(((steps, Vec::new()), modelled));
     };
     let (text, outline) = (&page.text, page.outline());
@@ -310,7 +313,7 @@ fn replace_whole(page: &Page, rewrite: &Rewrite, tables: &[Table], unit: Unit) -
         page.rewrite_clause(&outline, clause, &rewrite.text, read, tables).map_err(|error| {
             let is_unsaid = matches!(error, RewriteError::DropsUnread(_)) && rewrite.read.is_none();
             let advice = if is_unsaid { ", with the clause's `at` and `len` as `read`" } else { "" };
-            with_passages(Failure::new(code(&error), format!("{error}{advice}")), page, error.passages(), unit)
+            with_passages(Failure::new(rewrite_code(&error), format!("{error}{advice}")), page, error.passages(), unit)
         })?;
     Ok(((steps, vec![(Naming::Rewritten, clause.span.chars.clone())]), modelled))
 }

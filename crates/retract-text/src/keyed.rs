@@ -109,7 +109,7 @@ impl Document {
         writes.iter().rfind(is_unseen).map(|write| write.2)
     }
 
-    /// Whether a change left the text other than its writer found it. Costs as much as another edit at its base.
+    /// Whether a change left the text or its format other than its writer found it. Costs as much as another edit at its base.
     pub fn changes_text(&mut self, id: &ChangeId) -> Result<bool, Error> {
         let (last, change) = self.history.find_change(id)?;
         let (seat, history) = (self.show(&[change], None), &self.history);
@@ -118,6 +118,6 @@ impl Document {
         let hunks = checkout.hunks_undone_by(|checkout, watch| _ = checkout.shift(history, &[first], watch));
         checkout.shift(history, &[Op { seq: last.seq + 1, ..last }], &mut Watch::Nothing);
         self.look_at_present();
-        Ok(!hunks.is_empty())
+        Ok(!hunks.is_empty() || self.history.has_models(last))
     }
 }

@@ -7,7 +7,7 @@ use retract_prose::Modelled;
 use crate::change::models_in;
 use crate::checkout::View;
 use crate::history::History;
-use crate::local::{Slot, Slots};
+use crate::local::{Op, Slot, Slots};
 use crate::{Document, Edit, Error, Side, Written};
 
 impl Document {
@@ -43,6 +43,11 @@ impl History {
     /// One line of the field.
     pub(crate) fn model_line(&self, new: Slots, model: Slot) -> String {
         format!("{} {} {}\n", new.start, new.len(), self.anchor(model, Side::Before))
+    }
+
+    /// Whether the change that ends with an operation names any.
+    pub(crate) fn has_models(&self, last: Op) -> bool {
+        self.verbatim.get(&self.lv(last)).is_some_and(|bytes| models_in(bytes).is_some())
     }
 
     /// All slots that have a model, in order.

@@ -5,10 +5,13 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use crate::checkout::{Likeness, OpSet, Standing, View, Watch};
-use crate::local::{Op, Ops, Slots, Target};
+use crate::local::{Effect, Op, Ops, Slots, Target};
 use crate::review::without;
 use crate::versions::Between;
-use crate::{AnchorRange, Document, Error, RunId, Version};
+use crate::{AnchorRange, Document, Error, Passage, RunId, Version};
+
+/// Moves under earlier rules keep their meaning: a paragraph counts on in its old list.
+const RELISTING_RULES: u32 = 6;
 
 /// How characters are related to one that came from a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,8 @@ pub struct Traced {
     pub traces: Vec<Trace>,
     /// The characters that each move has taken.
     pub moved: Vec<Range<u32>>,
+    /// Those of them whose numbered paragraphs join the list that they come into.
+    pub relisting: Vec<Range<u32>>,
     /// In a redline, the outside runs whose edits stay tracked although its older version has them.
     pub open: Vec<RunId>,
 }
@@ -73,6 +78,19 @@ impl Document {
         }
     }
 
+    /// Whether the words that a passage has written do not simply take the format of those that they replace.
+    pub(crate) fn may_look_otherwise(&self, passage: &Passage) -> bool {
+        if self.history.attachment().is_none() {
+            return false;
+        }
+        let (mut likeness, mut differs) = (Likeness::new(self.view(), &[]), false);
+        let slots = passage.own.iter().flat_map(|&(at, len)| self.view().stored_in(at.chars..(at + len).chars));
+        for slots in slots.filter(|it| it.each().any(|slot| !self.history.char(slot).is_whitespace())) {
+            likeness.each(slots, |_, source| differs |= source.is_some_and(|(kinship, _)| kinship == Kinship::Like));
+        }
+        differs
+    }
+
     /// Where some stretches are at a version. One whose words were written later is empty there.
     pub fn ranges_at(&mut self, version: &Version, ranges: &[(AnchorRange, RunId)]) -> Result<Vec<Range<u32>>, Error> {
         self.present.look_at(&self.history, self.cuts_at(version)?, &mut Watch::Nothing);
@@ -86,8 +104,14 @@ impl Document {
     }
 
     /// The two texts of a redline. Edits of `outside` runs that nobody has accepted or taken back are left out of the
-    /// older one, so that they stay tracked. It keeps an insertion of theirs, with its `inserter`, that has been edited since.
-    pub fn traced_pair(&self, versions: [&Version; 2], outside: &[RunId]) -> Result<[Traced; 2], Error> {
+    /// older one, so that they stay tracked. It keeps an insertion of theirs, with its `inserter`, that has been edited since,
+    /// or that one of the runs that are `told` in full has inserted and another deleted.
+    pub fn traced_pair(
+        &self,
+        versions: [&Version; 2],
+        outside: &[RunId],
+        told: &[RunId],
+    ) -> Result<[Traced; 2], Error> {
         let [older, newer] = [self.cuts_at(versions[0])?, self.cuts_at(versions[1])?];
         let unaccepted =
             outside.iter().filter_map(|&run| self.unaccepted(Target::whole(self.find_edit_run(run).ok()?)));
@@ -128,6 +152,34 @@ impl Document {
             }
         }
         edited.extend(is_edited.then_some((None, insertion)));
+
+        let told_cause = |op: Op| open_cause(&[op]).filter(|run| told.contains(run));
+        let crosses = |&op: &Op| {
+            let is_anothers =
+                |slots: Slots| told_cause(history.writer(slots.first())).is_some_and(|run| Some(run) != told_cause(op));
+            history.effects(op).iter().any(|it| matches!(*it, Effect::Delete(slots) if is_anothers(slots)))
+                && told_cause(op).is_some()
+        };
+        let all = open
+            .iter()
+            .filter(|_| told.len() > 1)
+            .flat_map(|it| (it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
+        let crossing = Ops::normalize(all.filter(crosses).map(Ops::from)).into_vec();
+        if !crossing.is_empty() {
+            let (mut uncrossed, mut pieces) = (checkouts[0].clone(), Vec::new());
+            uncrossed.suppose(history, &history.by_run(crossing, false), &[], &mut Watch::Nothing);
+            for (slots, ops) in uncrossed.view(history).bearing(&older.stored(), &Moved(OpSet::EMPTY, Vec::new())) {
+                for (slots, is_in_base) in parted(slots, &in_base) {
+                    if is_in_base && !pieces.is_empty() {
+                        edited.entry(Some((slots.chain, slots.start))).or_default().append(&mut pieces);
+                    } else if let Some((&writer, hiders)) = ops.split_first().filter(|_| !is_in_base) {
+                        let [inserter, by] = [told_cause(writer), hiders.iter().copied().find_map(told_cause)];
+                        pieces.extend(inserter.and(by).map(|_| Piece { slots, by, inserter }));
+                    }
+                }
+            }
+            edited.entry(None).or_default().append(&mut pieces);
+        }
 
         let piece = |(slots, ops): (Slots, Vec<Op>)| Piece::new(slots, open_cause(&ops).or_else(|| later_cause(&ops)));
         let mut old = Vec::new();
@@ -200,9 +252,15 @@ impl View<'_> {
                 None => push(slots, None),
             }
         }
-        let moved = self.applied_moves().into_iter().map(|one| self.ends_of(&one).0);
         let shifted = |at: u32| at + added[..added.partition_point(|it| it.0 < at)].last().map_or(0, |it| it.1);
-        Traced { moved: moved.map(|(at, len)| shifted(at.chars)..shifted((at + len).chars)).collect(), ..traced }
+        for one in self.applied_moves() {
+            let (at, len) = self.ends_of(&one).0;
+            traced.moved.push(shifted(at.chars)..shifted((at + len).chars));
+            if history.run(history.chain(one.op.chain).run).opening.rules >= RELISTING_RULES {
+                traced.relisting.extend(traced.moved.last().cloned());
+            }
+        }
+        traced
     }
 
     /// `shared` is what the other text has.

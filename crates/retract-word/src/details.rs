@@ -30,6 +30,14 @@ pub(crate) struct Inside {
     pub size: Option<[f32; 2]>,
 }
 
+/// Where a paragraph's properties name its list and its indents.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ListProps {
+    /// Its `w:numPr` and its `w:ind`. One that it lacks is empty, and where it would stand.
+    pub elements: [Bytes; 2],
+    pub right_indent: Option<i32>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Section {
     pub layer: LayerIx,
@@ -64,6 +72,10 @@ pub(crate) struct Details {
     /// What objects hold and do not show: hidden words, codes, and other files or their paths.
     pub hidden: BTreeMap<Atom, String>,
     pub namer: Namer,
+    /// Each list's `w:numId`.
+    pub list_ids: Vec<i64>,
+    /// By the index of a numbered paragraph.
+    pub list_props: FxHashMap<u32, ListProps>,
     /// The first atoms of the fields that Word must not update.
     pub locked_fields: BTreeSet<Atom>,
     /// By link, control or tag: those of its words, as [`essence`], that its address or its properties repeat.

@@ -444,6 +444,11 @@ impl Map {
         self.more.late_rows.get(&row).map_or(0, |&columns| columns.min(crate::layout::MOST_COLUMNS as u32))
     }
 
+    /// Whether the properties that a span's characters have raise them, or else lower them.
+    pub(crate) fn shift(&self, span: &Span, props: Bytes) -> Option<bool> {
+        self.more.shifts.get(&(self.frame(span.frame).story, props.start)).copied().filter(|_| !props.is_empty())
+    }
+
     pub(crate) fn layer_of(&self, frame: FrameIx) -> Option<LayerIx> {
         self.details.frames.get(&(self.frame(frame).story, self.frame(frame).open.start)).copied()
     }

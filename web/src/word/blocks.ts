@@ -69,9 +69,18 @@ function around(attributes: Record<string, string>, from: number, to: number, ro
   return { from, to: Math.min(to + 1, rowEnd), value: Object.assign(Decoration.mark({ attributes }), sides) };
 }
 
-function drawRow(row: Described[], ranges: Ranges): void {
+/** The column of its table's grid at which a row ends. */
+function endOf(row: Described[]): number {
+  const cells = [...runsOf(row, ({ paragraph }) => paragraph.flow)].map((cell) => cell[0]!.paragraph.cell!);
+  return cells.reduce((end, { span }) => end + span, cells[0]!.skipped ?? 0);
+}
+
+/** `columns` are those of its table. A row that starts late or ends early leaves the others free. */
+function drawRow(row: Described[], columns: number, ranges: Ranges): void {
   const { to: end, length } = row.at(-1)!.line;
-  ranges.lines.push(Decoration.line({ class: "word-row" }).range(row[0]!.line.from));
+  const free = [row[0]!.paragraph.cell!.skipped ?? 0, columns - endOf(row)];
+  const attributes = { style: `padding-inline:${free.map((it) => `${(100 * it) / columns}%`).join(" ")}` };
+  ranges.lines.push(Decoration.line({ class: "word-row", attributes }).range(row[0]!.line.from));
   if (!length) ranges.lines.push(Decoration.widget({ widget: lineEnd, side: -1 }).range(end));
   for (const cell of runsOf(row, ({ paragraph }) => paragraph.flow)) {
     const [{ from }, { to }, { span, column }] = [cell[0]!.line, cell.at(-1)!.line, cell[0]!.paragraph.cell!];
@@ -91,7 +100,12 @@ function draw(state: EditorState): Record<keyof Ranges, DecorationSet> {
   const ranges: Ranges = { lines: [], cells: [], inCells: [] };
   const rowOf = ({ line, paragraph: { cell } }: Described) => (cell ? `${cell.table} ${cell.row}` : line.from);
   let [part, deleted] = ["body", NaN];
-  for (const row of runsOf(described(state), rowOf)) {
+  const [rows, columns] = [[...runsOf(described(state), rowOf)], new Map<number, number>()];
+  for (const row of rows) {
+    const table = row[0]!.paragraph.cell?.table;
+    if (table !== undefined) columns.set(table, Math.max(columns.get(table) ?? 1, endOf(row)));
+  }
+  for (const row of rows) {
     const first = row[0]!;
     const add = (attributes: Record<string, string>) =>
       ranges.lines.push(Decoration.line({ attributes }).range(first.line.from));
@@ -105,7 +119,7 @@ function draw(state: EditorState): Record<keyof Ranges, DecorationSet> {
       deleted = first.paragraph.flow;
     }
     if (first.paragraph.flow === deleted) add({ class: "word-deleted" });
-    if (first.paragraph.cell) drawRow(row, ranges);
+    if (first.paragraph.cell) drawRow(row, columns.get(first.paragraph.cell.table)!, ranges);
     else add(attributesOf(first, first.line.length || first.number ? "word-line" : "word-line md-blank"));
   }
   const { lines, cells, inCells } = ranges;

@@ -623,6 +623,7 @@ class Cell:
     row: int
     column: int
     span: int
+    skipped: int | None
 
 
 @dataclass(frozen=True)

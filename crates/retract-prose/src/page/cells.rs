@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::{Mark, Note, OBJECT, Page, RewriteError};
+use super::{Mark, Note, OBJECT, Page, Restated, RewriteError};
 use crate::compare::{longest_rising, plain, with_quotes};
 use crate::span::Ruler;
 use crate::{Difference, Span, Splice};
@@ -70,6 +70,30 @@ fn unmovable(at: usize, gone: &str, insert: &str, twins: &FxHashSet<&str>) -> Ve
 }
 
 impl Page {
+    /// A quote's stretch in whole lines and rows, and the quote and its replacement with what that adds to them.
+    pub fn in_whole_rows(&self, span: &Span, [quote, new]: [&str; 2]) -> (Span, [String; 2]) {
+        let all = self.placed_lines(&Ruler::new(&self.text).span(0..self.text.len()), &[]);
+        let row = |line: &Line| self.mark_at(line.span.chars.end - 1).and_then(|mark| mark.row);
+        let rows = all.chunk_by(|a, b| row(a).is_some() && row(a) == row(b)).map(joined);
+        let mut rows = rows.filter(|it| it.chars.start < span.chars.end && span.chars.start < it.chars.end);
+        let first = rows.next().unwrap_or_else(|| span.clone());
+        let (start, end) = (first.bytes.start, rows.last().unwrap_or(first).bytes.end);
+        let seen_objects = quote.contains(OBJECT) || new.contains(OBJECT);
+        let [before, after] = [start..span.bytes.start, span.bytes.end..end]
+            .map(|it| self.as_written(&Ruler::new(&self.text).span(it), seen_objects));
+        (Ruler::new(&self.text).span(start..end), [quote, new].map(|own| [&before, own, &after].concat()))
+    }
+
+    /// As [`Self::replace_match`], for a quote whose [whole rows](Self::in_whole_rows) have these `tables`.
+    pub fn replace_rows(&self, span: &Span, both: [&str; 2], tables: &[Table]) -> Result<Restated, RewriteError> {
+        let (span, [quote, new]) = self.in_whole_rows(span, both);
+        let quoted = self.with_tokens(&quote, &quote);
+        self.among_signs((&span, Some(&quote), &new), |page, span, new| {
+            let (new, numbers) = page.without_numbers(span, new, Some(&quoted)).map_err(RewriteError::Numbered)?;
+            page.restate_tables(span, (&new, &numbers), tables)
+        })
+    }
+
     /// As [`Self::restate`], for a stretch of whole lines.
     pub(super) fn restate_tables(
         &self,

@@ -1,15 +1,17 @@
 //! The automatic numbers that a Word document has after some steps.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Modelled, Note, OBJECT, Page};
+use crate::Difference;
 use crate::renumber::Spelt;
 
 /// No reference to a clause shows more bytes.
 const LONGEST_REFERENCE: usize = 30;
 
-/// The number of each paragraph, given the [line](super::Mark::line) that it is like.
-type Count = dyn Fn(&[usize]) -> Vec<Option<String>> + Send + Sync;
+/// The number of each paragraph, given the [line](super::Mark::line) that it is like, and the lines that steps have moved.
+type Count = dyn Fn(&[usize], Vec<Range<usize>>) -> Vec<Option<String>> + Send + Sync;
 
 #[derive(Clone)]
 pub struct Counter(Arc<Count>);
@@ -20,9 +22,28 @@ impl std::fmt::Debug for Counter {
     }
 }
 
+/// Where some moved characters are after more steps, and those that these move.
+pub(super) fn moved_after(moved: &[Range<usize>], steps: &[Difference]) -> Vec<Range<usize>> {
+    let mut moved = moved.to_vec();
+    for step in steps {
+        if let Difference::Move { at, len, .. } = *step {
+            moved.extend((len > 0).then_some(at..at + len));
+        }
+        moved.retain_mut(|chars| {
+            let ends =
+                chars.clone().find_map(|at| step.follow(at)).zip(chars.clone().rev().find_map(|at| step.follow(at)));
+            ends.filter(|(first, last)| first <= last).map(|(first, last)| *chars = first..last + 1).is_some()
+        });
+    }
+    moved
+}
+
 impl Page {
     /// Only the file knows how its lists count.
-    pub fn with_counter(self, count: impl Fn(&[usize]) -> Vec<Option<String>> + Send + Sync + 'static) -> Self {
+    pub fn with_counter(
+        self,
+        count: impl Fn(&[usize], Vec<Range<usize>>) -> Vec<Option<String>> + Send + Sync + 'static,
+    ) -> Self {
         Self { counter: Some(Counter(Arc::new(count))), ..self }
     }
 
@@ -58,7 +79,7 @@ impl Page {
     }
 
     /// The characters of each line that Word numbers, with its end, and that number as it is now.
-    pub(crate) fn automatic_numbers(&self) -> Vec<(std::ops::Range<usize>, String)> {
+    pub(crate) fn automatic_numbers(&self) -> Vec<(Range<usize>, String)> {
         let Some(Counter(count)) = &self.counter else { return Vec::new() };
         let (models, mut end, mut like) = (rustc_hash::FxHashMap::from_iter(self.models.iter().copied()), 0, 0);
         let line = |words: &str| {
@@ -68,6 +89,8 @@ impl Page {
             (start..end, like)
         };
         let (lines, likes): (Vec<_>, Vec<_>) = self.text.split_inclusive('\n').map(line).unzip();
-        lines.into_iter().zip(count(&likes)).filter_map(|(chars, number)| Some((chars, number?))).collect()
+        let index = |at: usize| lines.partition_point(|it: &Range<usize>| it.end <= at);
+        let moved = self.moved.iter().map(|chars| index(chars.start)..index(chars.end)).collect();
+        lines.into_iter().zip(count(&likes, moved)).filter_map(|(chars, number)| Some((chars, number?))).collect()
     }
 }

@@ -63,6 +63,8 @@ pub struct Page {
     notes: Option<Vec<(usize, Note)>>,
     /// The ends of new lines that have a model, each with the [`Mark::line`] of that.
     models: Vec<(usize, usize)>,
+    /// The characters that steps have moved. Numbered paragraphs among them may count in another list.
+    moved: Vec<Range<usize>>,
     signs: Vec<signs::Sign>,
     looks: looks::Looks,
     counter: Option<counting::Counter>,
@@ -110,7 +112,8 @@ impl Page {
         signs.sort_by_key(|it| (it.at, it.is_after));
         let (text, looks) = (crate::apply(&self.text, steps), self.looks.after(steps));
         let kept = self.kept.iter().map(|it| it.after(steps)).collect();
-        Self { text, notes, models, signs, looks, counter: self.counter.clone(), kept }
+        let moved = if self.counter.is_some() { counting::moved_after(&self.moved, steps) } else { Vec::new() };
+        Self { text, notes, models, moved, signs, looks, counter: self.counter.clone(), kept }
     }
 
     pub fn outline(&self) -> Vec<Clause> {

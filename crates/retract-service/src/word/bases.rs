@@ -135,7 +135,7 @@ impl Returned {
             }
             && let Some(sent) = versions::named_by(copy, sending, SENT).filter(|_| copy.attachment().is_none())
         {
-            let [_, now] = copy.traced_pair([&sent, &base], &[])?;
+            let [_, now] = copy.traced_pair([&sent, &base], &[], &[])?;
             state.unsent = now.traces.into_iter().filter_map(|it| it.by.map(|_| it.bytes)).collect();
             state.dialect = dialect;
         }

@@ -161,7 +161,8 @@ impl Job {
         self.since.iter().chain([&self.at]).try_for_each(|version| reserve_tracing(document, version))?;
         let (now, base) = match &self.since {
             Some(since) => {
-                document.traced_pair([since, &self.at], &stored.runs()).map(|[base, now]| (now, Some(base)))?
+                let told = Vec::from_iter(stored.runs().into_iter().filter(|&run| senders.is_from(run, to.as_deref())));
+                document.traced_pair([since, &self.at], &stored.runs(), &told).map(|[base, now]| (now, Some(base)))?
             }
             None => (document.traced(Some(&self.at), &stored.runs())?, None),
         };

@@ -225,13 +225,14 @@ impl Returned {
     ) -> Result<(Record, Vec<Change>)> {
         let size_before = copy.size().chars as usize;
         check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
-        let is_ours = self.our_authors(copy);
+        let (is_ours, is_edited_since) = (self.our_authors(copy), copy.text() != state.text());
         for change in found.changes.iter_mut().filter(|it| it.by.is_some_and(|by| is_ours[by as usize])) {
             (change.by, change.struck) = Default::default();
         }
         let mut scribe = Scribe { document: copy, signature, changes: Vec::new() };
         let (runs, version) = scribe.runs(&base, &self.stretches(state.text(), &found))?;
         check_size(size_before, scribe.document.size().chars as usize)?;
+        let agreed = if is_edited_since && !runs.is_empty() { scribe.agree(&base, &runs)? } else { Vec::new() };
         for &run in &runs {
             let closed = scribe.document.close_run(run, scribe.signature.time_ms)?;
             scribe.keep(closed);
@@ -255,7 +256,16 @@ impl Returned {
             }
             not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at: *at });
         }
-        let warnings = self.mark_crossings(&mut scribe, &runs, &version)?;
+        let mut warnings = self.mark_crossings(&mut scribe, &runs, &version)?;
+        warnings.extend(agreed.into_iter().take(limits::FILE_COMMENTS).map(|(words, run)| FileWarning {
+            kind: WarningKind::UnsettledPlace,
+            message: format!(
+                "Both you and {} added “{words:.200}”. It shows once, and stays until both runs are taken back.",
+                self.from
+            ),
+            at: None,
+            run: Some(run.to_string()),
+        }));
         let record = Record {
             warnings,
             hash: self.hash.clone(),

@@ -7,9 +7,11 @@
 //! | `guard` | The edits that a Word document refuses |
 //! | `outside` | The runs and comments of those who wrote in a file |
 //! | `creating`, `exports`, `imports` | A file that comes in, goes out and comes back |
+//! | `agreed` | Words that a reply adds where we have added them too |
 //! | `bases` | What a returned file is compared with |
 //! | `parties` | What a party has had, and what it has written |
 
+mod agreed;
 mod bases;
 mod creating;
 mod edges;

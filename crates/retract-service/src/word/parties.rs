@@ -32,6 +32,12 @@ impl Senders {
         self.first.as_ref().is_some_and(|first| versions::is_same_party(first, party))
     }
 
+    /// Whether an outside run came from this party, or else from any.
+    pub fn is_from(&self, run: RunId, party: Option<&str>) -> bool {
+        let sender = self.of_returns.get(&run).unwrap_or(&self.first);
+        sender.as_ref().is_some_and(|sender| party.is_none_or(|it| versions::is_same_party(sender, it)))
+    }
+
     /// Whether an outside run came from another party than this.
     pub fn is_anothers(&self, run: RunId, party: &str) -> bool {
         self.of_returns.get(&run).unwrap_or(&self.first).as_ref().is_some_and(|it| !versions::is_same_party(it, party))

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use retract_api::{
-    Align, Cell, Code, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, ReadParagraphs, Rewrite, View,
+    Align, Cell, Code, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, Quote, ReadParagraphs, Rewrite,
+    View,
 };
-use retract_prose::{Mark, Note, Page, Table};
+use retract_prose::{Mark, Note, Page, Span, Table};
 use retract_text::{Unit, Version};
 use retract_word::{Layout, NoSuchRow};
 
@@ -17,7 +18,7 @@ use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::message::{IntoResponse, Response};
 use crate::reading::find_clause;
-use crate::resolve::Tables;
+use crate::resolve::{Tables, find_quote};
 use crate::schedule::room::reserve;
 use crate::views::Text;
 
@@ -89,23 +90,34 @@ impl Source {
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.
     pub fn without_views(&self, page: &Page, mut edits: Arc<Vec<Edit>>) -> Result<(Arc<Vec<Edit>>, Tables)> {
-        let has_any = edits.iter().any(|edit| matches!(edit, Edit::Rewrite(_)));
+        let has_lines = |quote: &Quote| quote.find.trim().contains('\n');
+        let has_any =
+            edits.iter().any(|it| matches!(it, Edit::Rewrite(_)) || matches!(it, Edit::Quote(it) if has_lines(it)));
         let Some((map, state)) = has_any.then(|| self.open()).transpose()?.flatten() else {
             return Ok((edits, Tables::new()));
         };
         let (layout, outline) = (Layout::new(&map, &state), std::cell::LazyCell::new(|| page.outline()));
         let mut tables = Tables::new();
         for (index, edit) in Arc::make_mut(&mut edits).iter_mut().enumerate() {
+            let refusal =
+                |why: NoSuchRow| Failure::new(Code::ReadOnly, why.to_string()).with(|it| it.edit = Some(index as u32));
+            let of_prose = |all: Vec<_>| Vec::from_iter(all.into_iter().map(|(lines, cells)| Table { lines, cells }));
+            if let Edit::Quote(quote) = edit
+                && has_lines(quote)
+                && let Ok(span) = find_quote(page, &quote.find, quote.clause.as_deref(), Unit::Scalar)
+            {
+                let (Span { chars, .. }, [_, new]) = page.in_whole_rows(&span, [&quote.find, &quote.replace]);
+                let own = layout.cells_in(chars.start as u32..chars.end as u32, &new, Vec::new());
+                tables.insert(index, of_prose(own.map_err(refusal)?));
+            }
             let Edit::Rewrite(Rewrite { clause, text, .. }) = edit else { continue };
             let chars = match clause.as_ref().map(|name| find_clause(&page.text, &outline, name, Unit::Scalar)) {
                 None => 0..u32::MAX,
                 Some(Ok(clause)) => clause.span.chars.start as u32..clause.span.chars.end as u32,
                 Some(Err(_)) => continue,
             };
-            let refusal =
-                |why: NoSuchRow| Failure::new(Code::ReadOnly, why.to_string()).with(|it| it.edit = Some(index as u32));
             let own = layout.without_view(chars, text).map_err(refusal)?;
-            tables.insert(index, own.tables.into_iter().map(|(lines, cells)| Table { lines, cells }).collect());
+            tables.insert(index, of_prose(own.tables));
             *text = own.text;
         }
         Ok((edits, tables))
@@ -165,7 +177,13 @@ fn describe(line: retract_word::Paragraph, extent: impl Fn(u32, u32) -> (u32, u3
         |retract_word::Object { at, kind, shown }| Embedded { at: extent(at, 0).0, kind: element(kind), shown };
     let (formats, objects) =
         (line.formats.into_iter().map(format).collect(), line.objects.into_iter().map(object).collect());
-    let cell = line.cell.map(|retract_word::Cell { table, row, column, span, .. }| Cell { table, row, column, span });
+    let cell = line.cell.map(|retract_word::Cell { table, row, column, span, skipped, .. }| Cell {
+        table,
+        row,
+        column,
+        span,
+        skipped,
+    });
     let locked =
         line.locked.iter().map(|it| extent(it.start, it.len() as u32)).map(|(at, len)| Extent { at, len }).collect();
     let (at, len) = extent(line.at, line.len);

@@ -142,7 +142,7 @@ impl Stored {
         let outside = FxHashMap::from_iter(self.outside.iter().map(|(run, stored)| (*run, Sources::read(stored))));
         let mut state = State::default();
         state.dialect = if self.is_plain { Dialect::Plain } else { Dialect::Markdown };
-        state.moved = traced.moved.clone();
+        (state.moved, state.relisting) = (traced.moved.clone(), traced.relisting.clone());
         state.open = traced.open.iter().filter_map(|&run| author(run)).collect();
         for Trace { bytes, slot, source, by, inserter } in &traced.traces {
             let (mut text, mut slot, by) = (&traced.text[bytes.clone()], *slot, by.and_then(&mut author));

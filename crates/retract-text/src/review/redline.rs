@@ -16,7 +16,7 @@ impl Document {
         let matters = |it: &Passage| {
             // It reads as it did, but has deleted what others wrote in between.
             let hides_others = it.readings.as_ref().is_some_and(|readings| readings.exact != it.present);
-            it.original != it.written || it.moved_from.is_some() || hides_others
+            it.original != it.written || it.moved_from.is_some() || hides_others || self.may_look_otherwise(it)
         };
         Ok(self.passages(run)?.into_iter().filter(matters).collect())
     }

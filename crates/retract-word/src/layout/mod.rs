@@ -8,6 +8,7 @@ mod numbers;
 mod paragraphs;
 mod placing;
 mod references;
+mod relisting;
 mod rows;
 mod tokens;
 mod tree;
@@ -35,7 +36,7 @@ pub use unviewing::Unviewed;
 pub(crate) use views::MOST_COLUMNS;
 pub use views::View;
 
-use crate::map::{Atom, Embedded, FrameIx, Mark, ObjectKind};
+use crate::map::{Atom, Embedded, FrameIx, Look, Mark, ObjectKind};
 use crate::{Map, State};
 
 /// A paragraph as it goes out. That is a line of the text, or a part of one if a field holds paragraphs of its own.
@@ -44,6 +45,8 @@ pub(crate) struct Line {
     pub tokens: Range<usize>,
     /// The file's paragraph that it looks like.
     pub paragraph: usize,
+    /// That paragraph's, unless a move has brought it into another list.
+    pub look: Look,
     /// It is all of that paragraph, and nothing else.
     pub is_intact: bool,
     /// The frames around it, from the outside in.
@@ -139,6 +142,9 @@ impl<'a> Layout<'a> {
         let strays = Vec::from_iter(layout.objects.iter().filter(is_stray).map(|it| layout.tokens[it.token].at));
         if !strays.is_empty() {
             layout = without(&strays);
+        }
+        if !state.relisting.is_empty() {
+            layout.relist();
         }
         layout.count();
         layout.flows = tree::flows(&mut layout);

@@ -1,7 +1,10 @@
 //! Automatic numbers, counted as Word does.
 
+use std::ops::Range;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::relisting::{Entry, Lists};
 use super::{Layout, Line};
 use crate::map::{FrameIx, ListField, Look};
 use crate::numerals::spell;
@@ -25,14 +28,24 @@ struct Listing {
 }
 
 impl Layout<'_> {
-    /// Gives the numbers of any lines, each of which is like the one of this text with some index. A bullet is none.
-    pub fn counter(&self) -> impl Fn(&[usize]) -> Vec<Option<String>> + use<> {
+    /// Gives the numbers of any lines, each of which is like the one of this text with some index, and some of which have been
+    /// moved. A bullet is none.
+    pub fn counter(&self) -> impl Fn(&[usize], Vec<Range<usize>>) -> Vec<Option<String>> + use<> {
         let map = Map { lists: self.map.lists.clone(), levels: self.map.levels.clone(), ..Map::default() };
         let lines = self.lines.split_inclusive(|line| !line.is_in_field(&self.tokens));
-        let lines = Vec::from_iter(lines.map(|lines| Vec::from_iter(lines.iter().map(|it| self.listing(it)))));
-        move |likes| {
-            let mut counter = Counter::of(&map);
-            let numbers = likes.iter().map(|&like| lines.get(like)?.iter().fold(None, |_, it| counter.line(it).0));
+        let own = |lines: &[Line]| {
+            (self.entry(&lines[lines.len() - 1]), Vec::from_iter(lines.iter().map(|it| self.listing(it))))
+        };
+        let lines = Vec::from_iter(lines.map(own));
+        move |likes, moved| {
+            let entries = likes.iter().map(|&like| lines.get(like).map(|it| it.0).unwrap_or_default());
+            let (mut lists, mut counter) = (Lists { map: &map, lines: entries.collect() }, Counter::of(&map));
+            lists.relist(moved);
+            let numbers = likes.iter().zip(lists.lines).map(|(&like, Entry { look, .. })| {
+                let (last, in_field) = lines.get(like)?.1.split_last()?;
+                in_field.iter().for_each(|it| _ = counter.line(it));
+                counter.line(&Listing { look, ..last.clone() }).0
+            });
             numbers.map(|number| number.filter(|it| !it.is_bullet(&map)).map(|it| it.printed(&map))).collect()
         }
     }
@@ -48,7 +61,7 @@ impl Layout<'_> {
 
     fn listing(&self, line: &Line) -> Listing {
         let fields = self.list_fields(line).map(|(_, field)| field).collect();
-        Listing { part: line.path[0], look: self.mark(line).look, fields }
+        Listing { part: line.path[0], look: line.look, fields }
     }
 
     pub(super) fn count(&mut self) {

@@ -83,7 +83,7 @@ impl Layout<'_> {
     }
 
     fn paragraph(&self, line: &Line, tokens: Range<usize>, chars: Range<u32>) -> Paragraph {
-        let (map, look) = (self.map, self.mark(line).look);
+        let (map, look) = (self.map, line.look);
         let objects = self.objects_in(&tokens).iter();
         let object = |it: &super::Showing| Object {
             at: self.tokens[it.token].at,
@@ -115,20 +115,16 @@ impl Layout<'_> {
     }
 
     pub(super) fn formats(&self, line: &Line, tokens: Range<usize>) -> Vec<Format> {
-        let (base, mut spans) = (self.mark(line).look.format, Spans::of(self.map));
+        let (base, mut spans) = (line.look.format, Spans::of(self.map));
         let (mut found, mut next) = (Vec::<(Range<u32>, (u8, Option<bool>, bool))>::new(), 0);
         for token in &self.tokens[tokens.start..tokens.end - 1] {
             let span = spans.at(token.atom);
             let (props, switches) = token.props(self.map, span);
             // An object, such as a note's number, has a look of its own.
             let story = self.map.frame(span.frame).story;
-            let shift = self.map.more.shifts.get(&(story, props.start));
+            let shift = self.map.shift(span, props);
             let is_lit = self.highlight(token, story, props).is_some_and(|(_, is_spent)| !is_spent);
-            let format = (
-                switches.over(base),
-                shift.copied().filter(|_| !props.is_empty() && token.ch != crate::OBJECT),
-                is_lit,
-            );
+            let format = (switches.over(base), shift.filter(|_| token.ch != crate::OBJECT), is_lit);
             match found.last_mut() {
                 _ if token.at < next || format == (0, None, false) => {}
                 Some((chars, last)) if (chars.end, *last) == (token.at, format) => chars.end += 1,

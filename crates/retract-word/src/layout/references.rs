@@ -161,7 +161,7 @@ impl Layout<'_> {
 
     /// A digest of what a table of contents lists.
     pub(super) fn headings(&self) -> u64 {
-        let headings = self.lines.iter().filter(|line| self.mark(line).look.heading.is_some());
+        let headings = self.lines.iter().filter(|line| line.look.heading.is_some());
         let spelt = |line: &super::Line| {
             line.number.map(|number| number.printed(self.map)).unwrap_or_default() + &self.words(line.tokens.clone())
         };

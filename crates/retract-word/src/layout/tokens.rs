@@ -167,7 +167,15 @@ pub fn lines(map: &Map, tokens: &[Token]) -> Vec<Line> {
             && own.iter().all(|token| token.kind == Kind::Own)
             && own.is_sorted_by(|a, b| a.atom < b.atom);
         start = tokens.end;
-        Line { tokens, paragraph, is_intact, path: Rc::clone(&unplaced), cell: None, number: None }
+        Line {
+            tokens,
+            paragraph,
+            look: map.paragraphs[paragraph].look,
+            is_intact,
+            path: Rc::clone(&unplaced),
+            cell: None,
+            number: None,
+        }
     };
     tokens.split_inclusive(Token::is_mark).map(line).collect()
 }

@@ -77,10 +77,15 @@ impl Layout<'_> {
     /// `new` is to replace some characters of the text.
     pub fn without_view(&self, range: Range<u32>, new: &str) -> Result<Unviewed, NoSuchRow> {
         let unviewed = self.without_marks(range.clone(), new)?;
-        let Unviewed { text, mut tables } =
+        let Unviewed { text, tables } =
             unviewed.unwrap_or_else(|| Unviewed { text: new.to_owned(), tables: Vec::new() });
+        Ok(Unviewed { tables: self.cells_in(range, &text, tables)?, text })
+    }
+
+    /// Which lines of a `text` without marks are which cell, given the outermost `tables` if its writer has said those.
+    pub fn cells_in(&self, range: Range<u32>, text: &str, mut tables: Vec<Table>) -> Result<Vec<Table>, NoSuchRow> {
         let Some((first, old)) = self.old_lines(range).filter(|_| !text.trim().is_empty()) else {
-            return Ok(Unviewed { text, tables });
+            return Ok(tables);
         };
         let (new, from) =
             (Vec::from_iter(text.split_terminator('\n')), |it: &Range<usize>| it.start - first..it.end - first);
@@ -93,14 +98,14 @@ impl Layout<'_> {
         }
         if tables.is_empty() {
             tables = unlining::Reader::new(&old, &new, 0).tables()?;
-            if tables.iter().all(|table| is_as_it_was(table, &old, &new)) {
+            if tables.iter().all(keeps_its_lines) {
                 tables.clear();
             }
         }
         for (lines, cells) in &mut tables {
             cells.iter_mut().map(|[was, _]| was).chain([lines]).for_each(|it| *it = it.start + first..it.end + first);
         }
-        Ok(Unviewed { text, tables })
+        Ok(tables)
     }
 
     /// Those of a stretch, and the index of the first. `None` unless it is whole lines, of several cells or of one and what is around it.
@@ -222,12 +227,10 @@ impl Layout<'_> {
     }
 }
 
-/// Whether a table has its old lines in their old order.
-fn is_as_it_was((lines, cells): &Table, old: &[OldLine], new: &[&str]) -> bool {
-    let [was, now] = [0, 1].map(|side| cells.iter().flat_map(move |it| it[side].clone()));
-    was.eq(lines.clone())
-        && now.clone().count() == lines.len()
-        && lines.clone().zip(now).all(|(was, now)| old[was].spellings.iter().any(|it| it == new[now]))
+/// Whether a table has all its cells in their old order, and each with as many lines as before.
+fn keeps_its_lines((lines, cells): &Table) -> bool {
+    cells.iter().flat_map(|[was, _]| was.clone()).eq(lines.clone())
+        && cells.iter().all(|[was, now]| was.len() == now.len())
 }
 
 fn start(line: &str) -> String {

@@ -71,7 +71,7 @@ impl Layout<'_> {
     fn of_hidden_text(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
         let (map, mut spans, mut found) = (self.map, Spans::of(self.map), Vec::new());
         for line in self.flows.iter().flat_map(|flow| &self.lines[flow.lines.clone()]) {
-            let base = self.mark(line).look.format;
+            let base = line.look.format;
             let shows = |token: &Token| token.props(map, spans.at(token.atom)).1.over(base) & HIDDEN == 0;
             for hidden in self.tokens[line.tokens.clone()].split(shows).filter(|hidden| !hidden.is_empty()) {
                 let spelt = |it: &Token| match map.object(it.atom).filter(|_| it.ch == OBJECT) {

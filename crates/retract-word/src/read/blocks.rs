@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::fields::OpenField;
 use super::properties::Properties;
-use super::styles::{Styles, switches};
+use super::styles::{Styles, list_props, switches};
 use super::tracking::{Revisions, Track};
 use super::{Edition, cuts};
 use crate::map::{
@@ -257,6 +257,9 @@ impl Reader {
         self.inline(node, context);
         let track = self.revisions.marked(run_props, context.track);
         self.push('\n', Leaf::Mark, self.with_props(node, run_props, Context { track, ..context }));
+        let look = self.styles.paragraph(node);
+        let listed = props.filter(|_| look.list.is_some()).map(|it| (self.map.paragraphs.len() as u32, list_props(it)));
+        self.properties.details.list_props.extend(listed);
         self.map.paragraphs.push(Mark {
             atoms: start..self.next_atom(),
             frame: context.frame,
@@ -265,7 +268,7 @@ impl Reader {
             props: props.map(xml::inside).unwrap_or_default(),
             run_props: run_props.map(Bytes::of).unwrap_or_default(),
             section: section.map(Bytes::of).unwrap_or_default(),
-            look: self.styles.paragraph(node),
+            look,
             cited_as: String::new(),
         });
     }

@@ -361,6 +361,7 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     if edition == Edition::Latest {
         note_languages(&mut map, styles.languages);
     }
+    map.details.list_ids = styles.ids_of_lists;
     map.details.namer = crate::codes::Namer::of(file, &map.styles);
     map.more.shifts = map.details.shifts().collect();
     map.more.highlights = properties.highlights;

@@ -6,13 +6,14 @@ use roxmltree::Node;
 use rustc_hash::FxHashMap;
 
 use super::Edition;
-use crate::codes::Code;
+use crate::codes::{Code, is_among};
+use crate::details::ListProps;
 use crate::map::{
     Align, BLACKED, BOLD, HIDDEN, ILLEGIBLE, ITALIC, Level, List, ListField, Look, STRUCK, Switches, TINY, UNDERLINE,
     WHITE,
 };
 use crate::numerals;
-use crate::xml::{self, child, children, number, value};
+use crate::xml::{self, Bytes, child, children, number, value};
 
 /// A longer chain of styles, or of lists that name each other, is a cycle.
 pub const LONGEST_CHAIN: usize = 32;
@@ -83,6 +84,8 @@ pub struct Styles {
     default: Option<u32>,
     format: u8,
     list_ids: FxHashMap<i64, u32>,
+    /// The same the other way round.
+    pub ids_of_lists: Vec<i64>,
     /// For each of `levels`, its indent and the style that it is tied to.
     level_props: Vec<(Props, Option<u32>)>,
     /// The lists that a field can name, in lower case.
@@ -125,6 +128,21 @@ pub fn number_format<'a>(owner: Node<'a, '_>, edition: Edition) -> Option<&'a st
     let custom = all.clone().find(|it| it.attribute("val") == Some("custom") && edition == Edition::Latest);
     let pattern = custom.and_then(|it| it.attribute("format")).filter(|it| numerals::is_custom(it));
     pattern.or_else(|| all.next_back()?.attribute("val"))
+}
+
+pub fn list_props(props: Node) -> ListProps {
+    const BEFORE_LIST: &str = "pStyle keepNext keepLines pageBreakBefore framePr widowControl";
+    const AFTER_INDENT: &str = "contextualSpacing mirrorIndents suppressOverlap jc textDirection textAlignment \
+        textboxTightWrap outlineLvl divId cnfStyle rPr sectPr pPrChange";
+    let place = |name, comes_later: fn(&str) -> bool| {
+        let next = xml::elements(props).find(|&it| comes_later(xml::name(it)));
+        let start = next.map_or(xml::inside(props).end(), |it| Bytes::of(it).start);
+        child(props, name).map_or(Bytes { start, len: 0 }, Bytes::of)
+    };
+    ListProps {
+        elements: [place("numPr", |it| !is_among(BEFORE_LIST, it)), place("ind", |it| is_among(AFTER_INDENT, it))],
+        right_indent: child(props, "ind").and_then(|it| it.attribute("right").or(it.attribute("end"))?.parse().ok()),
+    }
 }
 
 fn level_of(node: Node) -> Option<usize> {
@@ -200,6 +218,7 @@ impl Styles {
             if let Some(name) = abstracts[index].2 {
                 self.list_names.entry(name.to_lowercase()).or_insert(self.lists.len() as u32);
             }
+            self.ids_of_lists.push(id);
             self.list_ids.insert(id, self.lists.len() as u32);
             self.lists.push(list);
         }

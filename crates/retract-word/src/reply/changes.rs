@@ -25,7 +25,7 @@ struct Edit {
 
 /// What makes two paragraphs of different files alike: their style's name, and their level and the pattern of its number.
 pub fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>) {
-    let (map, look) = (side.layout.map, side.layout.mark(line).look);
+    let (map, look) = (side.layout.map, line.look);
     let style = look.style.map(|style| side.styles[style as usize].clone()).unwrap_or_default();
     let level = look.list.and_then(|(list, level)| Some((level, &map.level(list, level.into())?.format[..])));
     // LibreOffice has names of its own for the plain style.
@@ -136,6 +136,9 @@ impl Comparer<'_> {
         let follow =
             |at: u32| kept[..kept.partition_point(|it: &(u32, u32)| it.0 < at)].last().map_or(0, |it| it.1 + 1);
         result.moved = base.moved.iter().map(|it| follow(it.start)..follow(it.end)).chain(moved).collect();
+        // A line that they add behind a moved one is no part of that, and one that they add before it is not its first.
+        let start = |at: u32| kept.get(kept.partition_point(|it| it.0 < at)).map_or(result.chars(), |it| it.1);
+        result.relisting = base.relisting.iter().map(|it| start(it.start)..follow(it.end)).collect();
         for (landed, place) in landed.iter_mut().zip(&self.places) {
             *landed = landed.or_else(|| offsets[(*place)?.ok()?]);
         }
@@ -309,12 +312,12 @@ impl Comparer<'_> {
         let mut near = near.filter(|line| layout.flow_of(line) == flow).peekable();
         let nearest = near.peek().copied();
         let looks = |side: &Side, line: &Line| {
-            let look = side.layout.mark(line).look;
+            let look = line.look;
             (side.looks[side.layout.tokens[line.tokens.end - 1].at as usize][0], look.indent, look.first_line)
         };
         let mut alike = near.filter(|line| line.tokens.len() > 1 && kind(self.base, line) == wanted).peekable();
         let (first, exactly) = (alike.peek().copied(), looks(self.file, self.file.line_at(from)));
-        let list = |line: &Line| layout.mark(line).look.list;
+        let list = |line: &Line| line.look.list;
         let alike =
             alike.find(|line| looks(self.base, line) == exactly && Some(list(line)) == first.map(list)).or(first);
         alike.or(nearest).ok_or(layout.map.frame(flow).atoms.end.saturating_sub(1))
@@ -336,7 +339,7 @@ impl Comparer<'_> {
         });
         let has_look = |&index: &usize| {
             self.base.looks[layout.tokens[index].at as usize][0] == self.file.looks[from][0]
-                && layout.mark(layout.line_of(index)).look.style == layout.mark(line).look.style
+                && layout.mark(layout.line_of(index)).look.style == line.look.style
         };
         let found =
             near.clone().find(has_look).or_else(|| near.find(|index| line.tokens.contains(index))).unwrap_or(own);

@@ -146,10 +146,8 @@ impl Comparer<'_> {
             if c == '\n' {
                 let (line, own_line) = (file.line_at(theirs), ours.line_at(own));
                 let has_words = file.layout.tokens[line.tokens.clone()].iter().any(|it| it.ch.is_alphanumeric());
-                let (start, [old, new]) = (
-                    file.layout.tokens[line.tokens.start].at as usize,
-                    [ours.layout.mark(own_line).look, file.layout.mark(line).look],
-                );
+                let (start, [old, new]) =
+                    (file.layout.tokens[line.tokens.start].at as usize, [own_line.look, line.look]);
                 let is_shifted =
                     old.indent.abs_diff(new.indent).max(old.first_line.abs_diff(new.first_line)) > SAME_INDENT;
                 let [old, new] =

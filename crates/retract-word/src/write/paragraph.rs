@@ -113,9 +113,30 @@ impl<'a> Writer<'a, '_> {
         let spelt = |line| {
             let (story, props, others) = self.own_props(line);
             let end = others.iter().filter(|it| !it.is_empty()).map(|it| it.start).min().unwrap_or(props.end());
-            (self.sheet.source(story, Bytes::between(props.start, end)), self.job.map.paragraphs[line.paragraph].look)
+            (self.sheet.source(story, Bytes::between(props.start, end)), line.look)
         };
-        old.paragraph != new.paragraph && spelt(old) != spelt(new)
+        (old.paragraph, old.look) != (new.paragraph, new.look) && spelt(old) != spelt(new)
+    }
+
+    /// Copies the first `bytes` of a line's properties. One that has come into another list gets that, and its indents.
+    fn copy_props(&mut self, line: &Line, mut bytes: Bytes) {
+        let (map, look, (story, _, holes)) = (self.job.map, line.look, self.own_props(line));
+        if let Some((list, level)) = look.list.filter(|_| look != map.paragraphs[line.paragraph].look) {
+            let own = map.details.list_props.get(&(line.paragraph as u32));
+            let id = map.details.list_ids[list as usize];
+            let first = if look.first_line < 0 { "hanging" } else { "firstLine" };
+            let right = own.and_then(|it| it.right_indent).map(|it| format!(" w:right=\"{it}\"")).unwrap_or_default();
+            let new = [
+                format!("<w:numPr><w:ilvl w:val=\"{level}\"/><w:numId w:val=\"{id}\"/></w:numPr>"),
+                format!("<w:ind w:left=\"{}\"{right} w:{first}=\"{}\"/>", look.indent, look.first_line.unsigned_abs()),
+            ];
+            for (old, new) in own.map_or([Bytes::default(); 2], |it| it.elements).into_iter().zip(new) {
+                self.sheet.copy_without(story, Bytes::between(bytes.start, old.start.min(bytes.end())), &mut { holes });
+                self.sheet.put(&new);
+                bytes = Bytes::between(old.end().max(bytes.start), bytes.end());
+            }
+        }
+        self.sheet.copy_without(story, bytes, &mut { holes });
     }
 
     fn start_paragraph(&mut self, lines: [Option<&Line>; 2], mark: Item, tracked: Tracked) {
@@ -123,7 +144,8 @@ impl<'a> Writer<'a, '_> {
         let token = mark.latest().and_then(|(side, unit)| Some((side, versions.token(side, unit)?)));
         // The last mark of a cell stays when all its lines go, and is then a plain paragraph's.
         let is_spare = tracked == UNTRACKED && lines[OLD].is_some() != lines[NEW].is_some();
-        let own = lines[NEW].or(lines[OLD].filter(|_| !is_spare)).map(|line| &map.paragraphs[line.paragraph]);
+        let line = lines[NEW].or(lines[OLD].filter(|_| !is_spare));
+        let own = line.map(|line| &map.paragraphs[line.paragraph]);
         let story = own.map_or(0, |own| map.frame(own.frame).story);
         self.sheet.put("<w:p");
         if let Some(own) = own.filter(|_| token.is_some_and(|(side, token)| is_original(self, side, token))) {
@@ -133,7 +155,7 @@ impl<'a> Writer<'a, '_> {
         // Some files have more after the mark's properties. That stays there.
         let (props, holes) = own.map(|own| (own.props, [own.run_props, own.section])).unwrap_or_default();
         let middle = if holes[0].is_empty() { props.end() } else { holes[0].start };
-        self.sheet.copy_without(story, Bytes::between(props.start, middle), &mut { holes });
+        line.inspect(|line| self.copy_props(line, Bytes::between(props.start, middle)));
         let run_props = own.map(|own| map.span(own.atoms.end - 1).props).unwrap_or_default();
         if tracked != UNTRACKED || !run_props.is_empty() {
             self.sheet.put("<w:rPr>");
@@ -148,10 +170,9 @@ impl<'a> Writer<'a, '_> {
         }
         if self.is_restyled(lines) || is_spare && lines.iter().flatten().any(|line| !self.own_props(line).1.is_empty())
         {
-            let (story, props, mut others) = lines[OLD].map(|old| self.own_props(old)).unwrap_or_default();
             self.signed("<w:pPrChange", mark.by, ">");
             self.sheet.put("<w:pPr>");
-            self.sheet.copy_without(story, props, &mut others);
+            lines[OLD].inspect(|old| self.copy_props(old, self.own_props(old).1));
             self.sheet.put("</w:pPr></w:pPrChange>");
         }
         self.sheet.put("</w:pPr>");

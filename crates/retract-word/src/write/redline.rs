@@ -7,6 +7,7 @@ use retract_prose::joins;
 use rustc_hash::FxHashMap;
 
 use crate::layout::{Block, Flow, Layout, NO_ID, Row, Table, Token};
+use crate::map::{HIDDEN, STRUCK};
 use crate::{OBJECT, rising};
 
 pub const OLD: usize = 0;
@@ -160,8 +161,9 @@ impl<'a> Versions<'a> {
         let mut pairs = self.interleave(&units, &hunks, |side, unit| self.tokens(side, unit), flows.by);
         // Their change of some letters goes out as one of the word, and they have not deleted their own letters.
         let is_letter = |unit| self.token(OLD, unit).is_some_and(|it| !it.is_mark() && it.ch != OBJECT);
+        let is_widened = |unit| is_letter(unit) && self.open_author(OLD, unit).is_none();
         pairs.retain(|it| {
-            !(matches!(it.tracked(), [Some(by), Some(_)] if self.is_open(&by)) && it.sides[OLD].is_some_and(is_letter))
+            !(matches!(it.tracked(), [Some(by), Some(_)] if self.is_open(&by)) && it.sides[OLD].is_some_and(is_widened))
         });
         pairs
     }
@@ -260,13 +262,23 @@ impl<'a> Versions<'a> {
         first.is_some() && last.is_some() && first == kept && first != last
     }
 
+    /// As much of a character's format as changes what it says: whether it is struck, hidden, raised or lowered.
+    fn sense(self, token: &Token) -> (u8, Option<bool>) {
+        let (map, span) = (self.0[NEW].map, self.0[NEW].map.span(token.atom));
+        let (props, switches) = token.props(map, span);
+        (switches.over(map.paragraph(token.atom).look.format) & (STRUCK | HIDDEN), map.shift(span, props))
+    }
+
     /// Leaves out of a hunk what was only typed again. To type again what an open change has deleted is a change.
     fn trim(self, units: &[Vec<Unit>; 2], [old, new]: &mut Hunk) {
         let is_same = |(old, new): &(usize, usize)| {
             let both = self.token(OLD, units[OLD][*old]).zip(self.token(NEW, units[NEW][*new]));
             let has_section = |token: &Token| !self.0[NEW].map.paragraph(token.atom).section.is_empty();
             both.is_some_and(|(a, b)| {
-                a.ch == b.ch && a.ch != OBJECT && !(a.is_mark() && (has_section(a) || has_section(b)))
+                a.ch == b.ch
+                    && a.ch != OBJECT
+                    && !(a.is_mark() && (has_section(a) || has_section(b)))
+                    && (a.ch.is_whitespace() || self.sense(a) == self.sense(b))
             }) && self.open_author(OLD, units[OLD][*old]) == self.open_author(NEW, units[NEW][*new])
         };
         let lead = old.clone().zip(new.clone()).take_while(is_same).count();

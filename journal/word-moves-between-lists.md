@@ -1,0 +1,19 @@
+# The list of a moved Word paragraph
+
+**Problem.** A paragraph's end names its list, so a clause that moved from a schedule into the body kept the schedule's count.
+
+| Option | Outcome |
+| --- | --- |
+| Give it a new end that is like its new neighbours' (3fd71641) | Undone in fe7ac374. The old end held a section break, and the new one belonged to the mover, so another's revert left an empty clause. |
+| Write an addition there and a deletion here | Not built. It has both of those faults, and colleagues' edits and bookmarks stay behind. |
+| Store the target's list with the move | Not built. It is exact for a move by name, but a cut and paste, a move by offsets and a rewrite name no target. |
+| **Work it out from where the paragraph stands** | Nothing is stored, so reverts, undos and merges need no rule, and every way to move is covered. |
+
+The first numbered line of a move looks at the lines right before and after it, and stays in its own list if either is in that. Otherwise it goes up to the nearest list that numbers its level alike, past lettered or indented lists
+that belong to a clause, and no further than a title. Its sub-clauses and later copies of it follow. It keeps its style, and takes the indent of its new neighbours.
+
+Only moves under edit rules 6 count, so the versions that 0.6.0 has sent keep their numbers.
+
+**A wrong guess** was that the layout alone would do. `renumber` predicts numbers before an edit is written, and left `Section 2` where the clause had become 3. The rule therefore works on a list of entries that both can make.
+
+**Limits.** If all its new neighbours are deleted, the clause counts in its old list again. A move that comes in a reply is a deletion and an insertion, so its new number is only listed.
