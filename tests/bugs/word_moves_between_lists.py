@@ -71,4 +71,4 @@ CASES = [
     ),
     (RECITALS, by_name("Fees.", after="Seller sells."), "A. Buyer buys. B. Seller sells. C. Fees. TERMS 1. Scope."),
 ]
-verdict(not all([is_right(*case) for case in CASES]))
+verdict(not all(is_right(*case) for case in CASES))

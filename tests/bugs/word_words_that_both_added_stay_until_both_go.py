@@ -35,4 +35,4 @@ CASES = [
     (("days.", "days. Soon"), (">Pay", ">Soon Pay"), "Give notice in 30 days. Soon\nSoon Pay.\n"),
 ]
 # Which copy comes first is left to chance.
-verdict(not all([is_right(*case, first) for case in CASES for first in (0, 1) * 4]))
+verdict(not all(is_right(*case, first) for case in CASES for first in (0, 1) * 4))

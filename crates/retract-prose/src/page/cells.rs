@@ -77,7 +77,7 @@ impl Page {
         let rows = all.chunk_by(|a, b| row(a).is_some() && row(a) == row(b)).map(joined);
         let mut rows = rows.filter(|it| it.chars.start < span.chars.end && span.chars.start < it.chars.end);
         let first = rows.next().unwrap_or_else(|| span.clone());
-        let (start, end) = (first.bytes.start, rows.last().unwrap_or(first).bytes.end);
+        let (start, end) = (first.bytes.start, rows.next_back().unwrap_or(first).bytes.end);
         let seen_objects = quote.contains(OBJECT) || new.contains(OBJECT);
         let [before, after] = [start..span.bytes.start, span.bytes.end..end]
             .map(|it| self.as_written(&Ruler::new(&self.text).span(it), seen_objects));
