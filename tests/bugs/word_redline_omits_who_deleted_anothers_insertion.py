@@ -9,4 +9,4 @@ redline, to_another = doc.send(since="received"), doc.export(to="Tarn", since="r
 control(holders(redline, "Bob"))
 texts = [Doc(settled(redline, accept)).text() for accept in (True, False)]
 is_sound = texts == ["Pay now.\n", "Pay.\n"] and not doc.take(redline)["runs"] and not holders(to_another, "cash")
-verdict(not holders(redline, "Kim") or not is_sound)
+verdict(not all(holders(it, "Kim") for it in (redline, doc.send(since="original"))) or not is_sound)

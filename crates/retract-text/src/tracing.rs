@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use crate::checkout::{Likeness, OpSet, Standing, View, Watch};
-use crate::local::{Effect, Op, Ops, Slots, Target};
+use crate::checkout::{Checkout, Likeness, OpSet, Standing, View, Watch};
+use crate::local::{ChainIx, Effect, Op, Ops, Slots, Target};
 use crate::review::without;
 use crate::versions::Between;
 use crate::{AnchorRange, Document, Error, Passage, RunId, Version};
@@ -50,6 +50,9 @@ pub struct Traced {
 
 /// Slots that show, with the operations that may have made them differ from the other text.
 type Bearing = Vec<(Slots, Vec<Op>)>;
+
+/// The chain and the start of the slots that something stands before. `None` at the end.
+type Before = Option<(ChainIx, u32)>;
 
 /// A [`Trace`] before it is spelt.
 #[derive(Clone, Copy)]
@@ -113,17 +116,13 @@ impl Document {
         told: &[RunId],
     ) -> Result<[Traced; 2], Error> {
         let [older, newer] = [self.cuts_at(versions[0])?, self.cuts_at(versions[1])?];
-        let unaccepted =
-            outside.iter().filter_map(|&run| self.unaccepted(Target::whole(self.find_edit_run(run).ok()?)));
-        let mut open = Vec::from_iter(unaccepted.flat_map(|target| self.history.target_ops(&target)));
+        let mut open = self.unaccepted_ops(outside);
         let (history, between) = (&self.history, Between::new(&self.history, &older, &newer));
         let mut checkouts = [self.present.clone(), self.present.clone()];
         for (checkout, cuts) in checkouts.iter_mut().zip([older, newer]) {
             checkout.look_at(history, cuts, &mut Watch::Nothing);
-            let standings = open.iter().flat_map(|&ops| checkout.standings_of(ops));
-            open = standings.filter(|(standing, _)| *standing == Standing::InEffect).map(|(_, ops)| ops).collect();
+            open = in_effect(checkout, &open);
         }
-        let open = Ops::normalize(open).into_vec();
         let mut rejected = checkouts[0].clone();
         rejected.suppose(history, &history.by_run(open.clone(), false), &[], &mut Watch::Nothing);
         let [base, older, newer] = [&rejected, &checkouts[0], &checkouts[1]].map(|checkout| checkout.view(history));
@@ -153,32 +152,18 @@ impl Document {
         }
         edited.extend(is_edited.then_some((None, insertion)));
 
-        let told_cause = |op: Op| open_cause(&[op]).filter(|run| told.contains(run));
-        let crosses = |&op: &Op| {
-            let is_anothers =
-                |slots: Slots| told_cause(history.writer(slots.first())).is_some_and(|run| Some(run) != told_cause(op));
-            history.effects(op).iter().any(|it| matches!(*it, Effect::Delete(slots) if is_anothers(slots)))
-                && told_cause(op).is_some()
-        };
-        let all = open
-            .iter()
-            .filter(|_| told.len() > 1)
-            .flat_map(|it| (it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
-        let crossing = Ops::normalize(all.filter(crosses).map(Ops::from)).into_vec();
-        if !crossing.is_empty() {
-            let (mut uncrossed, mut pieces) = (checkouts[0].clone(), Vec::new());
-            uncrossed.suppose(history, &history.by_run(crossing, false), &[], &mut Watch::Nothing);
-            for (slots, ops) in uncrossed.view(history).bearing(&older.stored(), &Moved(OpSet::EMPTY, Vec::new())) {
-                for (slots, is_in_base) in parted(slots, &in_base) {
-                    if is_in_base && !pieces.is_empty() {
-                        edited.entry(Some((slots.chain, slots.start))).or_default().append(&mut pieces);
-                    } else if let Some((&writer, hiders)) = ops.split_first().filter(|_| !is_in_base) {
-                        let [inserter, by] = [told_cause(writer), hiders.iter().copied().find_map(told_cause)];
-                        pieces.extend(inserter.and(by).map(|_| Piece { slots, by, inserter }));
-                    }
-                }
-            }
-            edited.entry(None).or_default().append(&mut pieces);
+        let mut runs = Vec::from_iter(open.iter().map(|ops| history.run(history.chain(ops.chain).run).id));
+        for (before, mut pieces) in self.crossed_out(&checkouts[1], told, [&in_base, &in_newer]) {
+            runs.extend(pieces.iter().filter_map(|it| it.by));
+            let own: &mut Vec<Piece> = edited.entry(before).or_default();
+            pieces.retain(|it| {
+                !own.iter().any(|known| {
+                    known.slots.chain == it.slots.chain
+                        && known.slots.start < it.slots.end
+                        && it.slots.start < known.slots.end
+                })
+            });
+            own.append(&mut pieces);
         }
 
         let piece = |(slots, ops): (Slots, Vec<Op>)| Piece::new(slots, open_cause(&ops).or_else(|| later_cause(&ops)));
@@ -187,12 +172,60 @@ impl Document {
             old.extend(edited.remove(&own.map(|it| (it.slots.chain, it.slots.start))).into_iter().flatten().chain(own));
         }
         let new = newer.bearing(&OpSet::of_slots(old.iter().map(|it| it.slots)), &moved);
-        let mut runs = Vec::from_iter(open.iter().map(|ops| history.run(history.chain(ops.chain).run).id));
         runs.dedup();
         let both =
             [base.traced(older, old.into_iter(), outside), newer.traced(newer, new.into_iter().map(piece), outside)];
         Ok(both.map(|traced| Traced { open: runs.clone(), ..traced }))
     }
+
+    fn unaccepted_ops(&self, runs: &[RunId]) -> Vec<Ops> {
+        let unaccepted = runs.iter().filter_map(|&run| self.unaccepted(Target::whole(self.find_edit_run(run).ok()?)));
+        unaccepted.flat_map(|target| self.history.target_ops(&target)).collect()
+    }
+
+    /// The open insertions of some runs of which another of them has deleted a part, by the slot of the base that they stand before.
+    fn crossed_out(
+        &self,
+        newer: &Checkout,
+        runs: &[RunId],
+        [in_base, in_newer]: [&OpSet; 2],
+    ) -> Vec<(Before, Vec<Piece>)> {
+        let (history, mut all) = (&self.history, Vec::new());
+        let open = if runs.len() > 1 { in_effect(newer, &self.unaccepted_ops(runs)) } else { Vec::new() };
+        let cause =
+            |op: Op| without(&[op.into()], &open).is_empty().then(|| history.run(history.chain(op.chain).run).id);
+        let crosses = |&op: &Op| {
+            let is_anothers =
+                |slots: Slots| cause(history.writer(slots.first())).is_some_and(|run| Some(run) != cause(op));
+            history.effects(op).iter().any(|it| matches!(*it, Effect::Delete(slots) if is_anothers(slots)))
+        };
+        let each = open.iter().flat_map(|it| (it.start..it.end).map(|seq| Op { chain: it.chain, seq }));
+        let crossing = Ops::normalize(each.filter(crosses).map(Ops::from)).into_vec();
+        if crossing.is_empty() {
+            return all;
+        }
+        let (mut uncrossed, mut pieces) = (newer.clone(), Vec::new());
+        uncrossed.suppose(history, &history.by_run(crossing, false), &[], &mut Watch::Nothing);
+        for (slots, ops) in uncrossed.view(history).bearing(in_newer, &Moved(OpSet::EMPTY, Vec::new())) {
+            for (slots, is_in_base) in parted(slots, in_base) {
+                let (inserter, by) =
+                    (cause(history.writer(slots.first())), ops.iter().skip(1).copied().find_map(cause));
+                if is_in_base {
+                    all.push((Some((slots.chain, slots.start)), std::mem::take(&mut pieces)));
+                } else if inserter.is_some() && (ops.is_empty() || by.is_some()) {
+                    pieces.push(Piece { slots, by, inserter });
+                }
+            }
+        }
+        all.push((None, pieces));
+        all.retain(|(_, pieces)| pieces.iter().any(|it| it.by.is_some()));
+        all
+    }
+}
+
+fn in_effect(checkout: &Checkout, all: &[Ops]) -> Vec<Ops> {
+    let standings = all.iter().flat_map(|&ops| checkout.standings_of(ops));
+    Ops::normalize(standings.filter(|(standing, _)| *standing == Standing::InEffect).map(|(_, ops)| ops)).into_vec()
 }
 
 /// The parts of some slots, each with whether a set has it.

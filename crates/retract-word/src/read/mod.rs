@@ -26,6 +26,7 @@ pub use comments::{Comment, Thread};
 pub(crate) use cuts::{PRIVATE_PROPERTIES, private_bytes};
 pub(crate) use objects::chosen_entry;
 use properties::Properties;
+pub(crate) use resultless::is_stand_in;
 pub(crate) use styles::LONGEST_CHAIN;
 use styles::Styles;
 pub(crate) use symbols::bullet;

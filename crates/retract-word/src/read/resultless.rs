@@ -6,6 +6,9 @@ use crate::codes::Code;
 /// Fields of equations nest no deeper.
 const DEEPEST: usize = 20;
 
+const STAND_INS: [(&str, &str); 5] =
+    [("PAGE", "[page]"), ("NUMPAGES", "[pages]"), ("SECTIONPAGES", "[pages]"), ("DATE", "[date]"), ("TIME", "[time]")];
+
 /// `None` if a field shows what it has `stored`.
 pub fn shown(code: &str, stored: &str) -> Option<String> {
     let code = Code::of(Some(code).filter(|_| stored.is_empty())?);
@@ -13,12 +16,13 @@ pub fn shown(code: &str, stored: &str) -> Option<String> {
         "SYMBOL" => symbol(&code),
         "MACROBUTTON" | "GOTOBUTTON" => Some(code.after(2).trim().to_owned()),
         "EQ" => Some(equation(&mut code.after(1).trim(), 0)),
-        "PAGE" => Some("[page]".to_owned()),
-        "NUMPAGES" | "SECTIONPAGES" => Some("[pages]".to_owned()),
-        "DATE" => Some("[date]".to_owned()),
-        "TIME" => Some("[time]".to_owned()),
-        _ => None,
+        kind => STAND_INS.iter().find(|it| it.0 == kind).map(|it| it.1.to_owned()),
     }
+}
+
+/// Whether what a field shows only stands for something that Word works out.
+pub fn is_stand_in(shown: &str) -> bool {
+    STAND_INS.iter().any(|it| it.1 == shown)
 }
 
 /// Words with a guide to their pronunciation.

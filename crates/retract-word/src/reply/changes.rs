@@ -36,6 +36,7 @@ pub fn kind<'a>(side: &Side<'a>, line: &Line) -> (String, Option<(u8, &'a str)>)
 /// What a character is inserted as. Of a new object only the words of a field or a symbol can be.
 fn spell(side: &Side, at: usize) -> String {
     match side.object(at) {
+        Some(it) if crate::read::is_stand_in(it.shown()) => String::new(),
         Some(it) if matches!(it.object.kind, ObjectKind::Field | ObjectKind::Symbol) => it.shown().to_owned(),
         _ if let Some(symbol) = side.layout.symbol(side.layout.token_at(at as u32)) => symbol.to_owned(),
         _ => String::from_iter(Some(side.chars[at]).filter(|&c| c != OBJECT)),

@@ -139,7 +139,9 @@ impl<'a> Versions<'a> {
         });
         // What they have deleted and what they have put in its place are not one word.
         for (index, two) in units[OLD].windows(2).enumerate().take_while(|_| !self.0[OLD].state.inserted.is_empty()) {
-            if self.inserter(self.tokens(OLD, two[1])).is_some() && self.open_author(OLD, two[0]).is_some() {
+            if two.iter().any(|&it| self.inserter(self.tokens(OLD, it)).is_some())
+                && self.open_author(OLD, two[0]).is_some()
+            {
                 chars[OLD][index] = ' ';
             }
         }
