@@ -19,6 +19,8 @@ struct Departure {
     words: Vec<WordId>,
     /// Where it may be, if it stays. Nowhere if it stays away.
     places: Vec<Range<usize>>,
+    /// It stays away, unless it is the writing that shows of a spelling with several.
+    has_twin: bool,
 }
 
 pub(crate) struct Audit<'a> {
@@ -56,7 +58,7 @@ impl<'a> Audit<'a> {
         written.iter().for_each(|shown| places.entry(&shown.spelling).or_default().push(shown.range.clone()));
 
         let (mut shown, mut standing, mut departures) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (spelling, places) in places {
+        for (&spelling, places) in &places {
             let letters = |word: WordId| ledger.words[word].letters.iter().copied().filter(counts);
             let mut words: Vec<WordId> = ledger.writings(spelling, view).collect();
             words.sort_by_key(|&word| (letters(word).filter(|&it| !stands(it)).count(), !scene.plainly_shows(word)));
@@ -71,7 +73,8 @@ impl<'a> Audit<'a> {
                 let (plain, stays): (Vec<_>, Vec<_>) = letters(word).partition(|&it| stands(it));
                 standing.extend(plain.into_iter().filter(|_| words.len() == 1));
                 if !stays.is_empty() {
-                    departures.push(Departure { letters: stays, words: words.clone(), places: places.clone() });
+                    let (words, places) = (words.clone(), places.clone());
+                    departures.push(Departure { letters: stays, words, places, has_twin: false });
                 }
             }
         }
@@ -87,8 +90,9 @@ impl<'a> Audit<'a> {
         };
         for letters in away.chunk_by(is_one_piece) {
             let holders = ledger.words.iter().filter(|word| word.letters.contains(&letters[0]));
+            let has_twin = holders.clone().any(|word| places.contains_key(&*word.spelling));
             let words = holders.flat_map(|word| ledger.writings(&word.spelling, view)).collect();
-            departures.push(Departure { letters: letters.to_vec(), words, places: Vec::new() });
+            departures.push(Departure { letters: letters.to_vec(), words, places: Vec::new(), has_twin });
         }
         let mut audit = Self { scene, formed, departures: Vec::new(), standing };
         // A letter that may be in a formed word is not away, and that word has a mark of its own.
@@ -137,7 +141,7 @@ impl<'a> Audit<'a> {
         };
         let is_lost = |it: &&Departure| {
             let mut lost = it.letters.iter().copied().filter(|&letter| it.places.is_empty() && showed(letter));
-            lost.any(|letter| !was_absent(letter) || !it.words.iter().any(has_no_place))
+            !it.has_twin && lost.any(|letter| !was_absent(letter) || !it.words.iter().any(has_no_place))
         };
         self.departures.iter().find(is_lost).map(|it| Fault::new(FaultKind::LetterHidden, self.spell(it)))
     }
@@ -172,10 +176,10 @@ impl<'a> Audit<'a> {
             let acts = words
                 .chain(letters)
                 .fold(0, |all: Set, (writer, removers)| all | removers | set_of(writer.into_iter()));
+            // A paste that alters some of a run's words in a sentence has supplied all its passages there.
             let is_pasted = |act: usize| {
-                it.words
-                    .iter()
-                    .any(|&word| [Side::Old, Side::New].iter().any(|&side| scene.suppliers(act, side, word) != 0))
+                let mut words = it.words.iter().chain(&scene.act(act).new).chain(&scene.act(act).gone);
+                words.any(|&word| [Side::Old, Side::New].iter().any(|&side| scene.suppliers(act, side, word) != 0))
             };
             let mut turned = members(acts & scene.known).filter(|&act| self.was_turned(act));
             turned.any(|act| members(scene.row(act)).any(|part| self.is_changed(part)) || is_pasted(act))

@@ -56,22 +56,28 @@ impl Player {
         if !self.watch.is_on || matches!(step, Step::Split | Step::Try(_)) {
             return Ok(());
         }
-        let peers = if self.apart { peer..peer + 1 } else { 0..PEERS };
-        let showed = self.watch.standing[peers.clone()].iter().flatten().copied().collect();
-        let (faults, standing) = self.audit(&*self.peers.engine, peer, peer, &showed)?;
-        faults.into_iter().for_each(|fault| self.breach(Some(fault)));
-        self.watch.standing[peers].fill(standing);
-
+        let mut is_back = false;
         if !self.apart || peer == REVIEWER {
             if !matches!(step, Step::Revert(_) | Step::Undo(_) | Step::CtrlZ { .. }) {
                 self.watch.texts.clear();
             }
-            let (view, text) = (self.views[REVIEWER], self.peers.text(REVIEWER));
-            let taken = (0..self.ledger.targets.len()).filter(|&target| self.ledger.stands(target, view)).collect();
-            let earlier = self.watch.texts.insert(taken, text.clone());
+            let text = self.peers.text(REVIEWER);
+            is_back = self.watch.texts.get(&self.taken()) == Some(&text);
+            let earlier = self.watch.texts.insert(self.taken(), text.clone());
             self.breach(earlier.and_then(|it| same(FaultKind::UndoInexact, "coming back", &text, &it).err()));
         }
+        // An exact undo must hide again whatever had stayed away, and that was judged then.
+        let peers = if self.apart { peer..peer + 1 } else { 0..PEERS };
+        let showed = self.watch.standing[peers.clone()].iter().flatten().copied().filter(|_| !is_back).collect();
+        let (faults, standing) = self.audit(&*self.peers.engine, peer, peer, &showed)?;
+        faults.into_iter().for_each(|fault| self.breach(Some(fault)));
+        self.watch.standing[peers].fill(standing);
         Ok(())
+    }
+
+    /// The targets that stand taken back for the reviewer.
+    fn taken(&self) -> Vec<usize> {
+        (0..self.ledger.targets.len()).filter(|&target| self.ledger.stands(target, self.views[REVIEWER])).collect()
     }
 
     /// Rules 1 and 4 on a replica that holds the same as the story's `peer`. Also gives the letters that stand and show.
@@ -106,8 +112,10 @@ impl Player {
     /// The same for the latecomer, whose copy of the latest review raced the edits before it.
     pub(super) fn watch_race(&mut self, engine: &dyn Engine) -> Result<(), Fault> {
         if self.watch.is_on {
-            let (faults, _) = self.audit(engine, LATECOMER, REVIEWER, &self.watch.standing[REVIEWER])?;
-            let text = engine.text(LATECOMER);
+            let (text, none) = (engine.text(LATECOMER), BTreeSet::new());
+            let is_back = self.watch.texts.get(&self.taken()) == Some(&text);
+            let showed = if is_back { &none } else { &self.watch.standing[REVIEWER] };
+            let (faults, _) = self.audit(engine, LATECOMER, REVIEWER, showed)?;
             faults.into_iter().map(by("raced, it", &text)).for_each(|fault| self.breach(Some(fault)));
         }
         Ok(())
