@@ -76,7 +76,8 @@ impl<'a> Site<'a> {
     fn changed_at(&self, overwritten: Option<Overwritten>) -> Option<u32> {
         let sight = self.sight;
         let shown = self.new_parts().filter(|part| part.state.shows() && self.has_letters(part));
-        let held = shown.flat_map(|part| self.holders(part)).filter(|op| sight.is_own(op.chain));
+        let held =
+            shown.flat_map(|part| self.holders(part)).filter(|&op| sight.is_own(op.chain) && self.was_known_to(op));
         let held_at = held.chain(self.changed_by).map(|op| sight.clock(op)).filter(|&time| time > self.since);
         held_at.chain(overwritten.map(|it| it.time)).max()
     }

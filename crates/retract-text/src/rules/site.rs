@@ -145,6 +145,12 @@ impl<'a> Site<'a> {
         self.parts.iter().filter_map(|part| self.touched_at(part)).max()
     }
 
+    /// An edit that had not heard of the run has changed nothing that the run's revert brought back.
+    pub fn was_known_to(&self, op: Op) -> bool {
+        self.standing != Standing::Reverted
+            || self.past.get_or_init(|| Past::new(self.sight.view)).saw(op, self.seed_edit)
+    }
+
     /// Since when the site has shown as it does. Only what stood beside it from then on is its surroundings.
     pub fn shown_since(&self) -> u32 {
         if self.standing == Standing::Reverted { self.sight.turned_at(self.seed_edit) } else { self.since }
