@@ -27,15 +27,15 @@ impl Patience {
 
     /// Runs a look at passages, reports, previews or places. `None` if it was given up. It may write only to a copy.
     pub fn review<T>(self, look: impl FnOnce() -> T) -> Option<T> {
-        /// Lifts the limits, also after a panic.
-        struct Lift;
-        impl Drop for Lift {
+        /// Puts back the limits of the review around this one, also after a panic. Without them that would keep a wrong result.
+        struct Outer(u64, Option<Arc<AtomicBool>>);
+        impl Drop for Outer {
             fn drop(&mut self) {
-                LIMIT.set(u64::MAX);
-                UNWANTED.set(None);
+                LIMIT.set(self.0);
+                UNWANTED.set(self.1.take());
             }
         }
-        let _lift = Lift;
+        let _outer = Outer(LIMIT.get(), UNWANTED.with_borrow(Clone::clone));
         match self {
             Self::Steps(steps) => LIMIT.set(spent().saturating_add(steps)),
             Self::Until(flag) => UNWANTED.set(Some(flag)),

@@ -33,7 +33,7 @@ impl View<'_> {
         let mut judged = BTreeSet::new();
         for &racer in racers.iter().filter(|racer| is_new(racer.chain) || is_new(step.chain)) {
             let first = Op { chain: racer.chain, seq: racer.start };
-            if is_spent() || repairer.past.saw(first, step) {
+            if is_spent() || repairer.past.saw(first, step) || self.is_copy(first, step) {
                 continue;
             }
             let reach = self.reach_of(racer).into_iter().flat_map(|slots| self.stretches_in(slots, &turned));
@@ -56,6 +56,19 @@ impl View<'_> {
         }
     }
 
+    /// Whether an operation is part of a step that turns the same edits the same way as another. Each has judged their words.
+    fn is_copy(self, op: Op, step: Op) -> bool {
+        let turned = |op: Op| {
+            let levels = self.history.levels_turned(self.history.chain(op.chain).run).into_iter();
+            // An undo also cancels the step that it names.
+            let levels = levels.filter(|&(target, _)| self.history.step_named(target).is_none());
+            BTreeSet::from_iter(levels.map(|(target, level)| (target, level % 2)))
+        };
+        [op, step].iter().all(|it| !self.history.chain(it.chain).edits_text)
+            && !turned(op).is_empty()
+            && turned(op) == turned(step)
+    }
+
     /// Whether a repair would hide what a standing edit typed, or show what one deleted. Nobody has chosen that, so
     /// the word stays `merged`. Only what the `turned` edits had hidden may be kept away.
     fn overrules(self, repair: &Decision, turned: &OpSet) -> bool {
@@ -64,7 +77,9 @@ impl View<'_> {
         let letters = |slots: Slots| slots.each().filter(|&slot| !history.char(slot).is_whitespace());
         repair.operation.effects.iter().any(|effect| match *effect {
             Effect::Cover(slots) => letters(slots).any(|slot| {
+                let is_own_sign = !history.char(slot).is_alphanumeric() && turned.holds(history.writer(slot));
                 stands(history.writer(slot))
+                    && !is_own_sign
                     && !self.marks().hiders(marks(slot), slot.n).any(|(_, op)| turned.holds(op))
             }),
             Effect::Keep(slots) => letters(slots).any(|slot| {
