@@ -11,7 +11,7 @@ const ENGINE: NewEngine = &Product::boxed;
 type Open = [(FaultKind, &'static [u64])];
 
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
-const OPEN_IN_TURN: &Open = &[(TwiceDiffers, &[24])];
+const OPEN_IN_TURN: &Open = &[];
 const OPEN_IN_ALL: &Open =
     &[(WordFormed, &[23]), (OriginalMissing, &[27]), (TypingMatters, &[31]), (ChoiceForms, &[23])];
 

@@ -278,34 +278,6 @@ lee1 redo
 }
 
 #[test]
-#[should_panic(expected = "! ChoiceWrong")]
-fn a_correction_that_original_deleted_holds_nothing() {
-    play(
-        r#"text "Defect. Replace.\n"
-try choices
-agent1 quote "[Replace|Refer restore]"
-lee1 backspace "[|640 ]restore"
-bot1 send "[restore|occur]"
-revert lee1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! ChoiceWrong")]
-fn original_spares_a_sentence_that_was_joined_to_the_runs() {
-    play(
-        r#"text "Vendor partner.\n"
-try choices
-kim1 backspace "partner.[| Assure finance.]"
-lee2 splice "partner.[| Party deadline respect eligible.]"
-lee2 splice "[respect eligible. Assure |]"
-revert kim1
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! EditDiffers")]
 fn retyping_a_word_after_a_race_keeps_the_space_after_it() {
     play(

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::lens::{When, holds};
 use super::meter::spend;
+use super::overruled::overruling;
 use super::previewed::Previewed;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
@@ -11,7 +12,7 @@ use super::survey::{Survey, Traced};
 use super::window::{MOST_CELLS, MOST_CELLS_FOR_ORIGINAL};
 use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Origins, Slot, Target};
 use crate::rules::gaps::origins_after;
 use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
@@ -35,10 +36,18 @@ impl Decision {
 
     /// Ends earlier choices for as long as a target stands taken back.
     pub fn releasing(view: View, mut earlier: Vec<Op>, target: &Target) -> Option<Self> {
+        earlier.extend(Vec::from_iter(earlier.iter().filter_map(|&op| overruling(view.history, op))));
         earlier.sort_by(|a, b| view.history.by_age(a, b));
         earlier.dedup();
         let operation = Operation::with(earlier.iter().map(|&op| Effect::Op(Link::Release, op)));
         (!earlier.is_empty()).then(|| Self { operation, links: vec![(Link::While, target.clone())] })
+    }
+}
+
+impl Operation<'_> {
+    /// A plain space.
+    pub(super) fn space(origins: Origins) -> Self {
+        Self { text: " ".into(), origins, ..Self::default() }
     }
 }
 
@@ -158,15 +167,18 @@ impl View<'_> {
                 Choice::Keep => {
                     decisions.extend(survey.keeping_passage(passage, &passage.edits));
                     survey.drop_spaces(passage, repairs);
-                    survey.drop_repairs(passage, repairs);
+                    survey.drop_repairs(passage, repairs, |repair| self.changes_nothing(repair));
                 }
                 Choice::Original if contested => {
                     let rewrite = match previewed {
                         Some(previewed) => previewed.restoring(survey, passage, &is_unseen),
                         None => survey.restoring(passage, &survey.sides(passage), &|_| false),
                     };
-                    decisions.extend(survey.writing(passage, &rewrite, decisions.len()));
-                    survey.drop_repairs(passage, repairs);
+                    // Its reading was that of `exact`.
+                    if !rewrite.forms_word {
+                        decisions.extend(survey.writing(passage, &rewrite, decisions.len()));
+                        survey.drop_repairs(passage, repairs, |_| false);
+                    }
                 }
                 _ => {}
             }
@@ -193,6 +205,16 @@ impl View<'_> {
             decisions.extend(self.ending_keeps(&edits, Vec::new(), target));
         }
         Ok(decisions)
+    }
+
+    /// Whether a repair only upholds how the text reads now. It may stand in for one that ends with the revert.
+    fn changes_nothing(self, repair: &Operation) -> bool {
+        let shows = |slot| self.fragment(self.point_before(slot).at).visible();
+        repair.effects.iter().all(|effect| match *effect {
+            Effect::Keep(slots) => slots.each().all(shows),
+            Effect::Cover(slots) => !slots.each().any(shows),
+            _ => true,
+        })
     }
 
     /// Whether a revert of a target would change its level.
@@ -247,8 +269,8 @@ impl Survey<'_> {
         dormant
     }
 
-    /// Drops those of some repairs that would change a passage's letters.
-    fn drop_repairs(&self, passage: &Traced, repairs: &mut Vec<Operation>) {
+    /// Drops those of some repairs that would change a passage's letters, unless they are `wanted`.
+    fn drop_repairs(&self, passage: &Traced, repairs: &mut Vec<Operation>, wanted: impl Fn(&Operation) -> bool) {
         if repairs.is_empty() {
             return;
         }
@@ -262,8 +284,9 @@ impl Survey<'_> {
             repair.effects.first() != Some(&Aside::Pin.effect()) || !repair.repaired().any(|slot| near.wrote(slot))
         });
         let is_letter = |slot: Slot| !self.scene.view.history.char(slot).is_whitespace();
-        repairs
-            .retain(|repair| repair.text == " " || !repair.repaired().any(|slot| slots.wrote(slot) && is_letter(slot)));
+        repairs.retain(|repair| {
+            repair.text == " " || wanted(repair) || !repair.repaired().any(|slot| slots.wrote(slot) && is_letter(slot))
+        });
     }
 
     /// Drops those of some soft spaces that would show in or against a passage as it reads now.
@@ -311,7 +334,12 @@ impl Survey<'_> {
             let left_out = after.take_while(|it| !it.visible && it.slots.overlap(next.slot.into()) == 0);
             effects.extend(left_out.filter(|it| it.form == Form::Ready).map(|it| Effect::Cover(it.slots)));
         }
-        let (shown, bound) = self.showing(passage, &rewrite.shows, planned + view.history.choices(edits.run).len());
+        let (shown, bound) = self.showing(
+            passage,
+            &rewrite.shows,
+            self.replaced(passage, &rewrite.shows),
+            planned + view.history.choices(edits.run).len(),
+        );
         effects.extend(shown);
         let after = |cell: usize| origins_after(view, Some(cells[cell].slot), false);
         let spaces = rewrite.spaces.iter().filter(|&&cell| rewrite.anew_at(cell).is_none());
@@ -319,9 +347,10 @@ impl Survey<'_> {
         let values = rewrite.anew.iter().map(|(cell, value)| {
             let space = rewrite.spaces.contains(cell).then_some(Effect::Number(Link::Soft, 2));
             let text = value.chars().chain(space.map(|_| ' ')).collect::<String>().into();
-            Operation { text, origins: after(*cell), ..Operation::with(space) }
+            let needs = self.revertible(cells[*cell].writer).map(|op| Effect::Op(Link::Needs, op));
+            Operation { text, origins: after(*cell), ..Operation::with(space.into_iter().chain(needs)) }
         });
-        let firm = |&cell: &usize| Operation { text: " ".into(), origins: after(cell), ..Operation::default() };
+        let firm = |&cell: &usize| Operation::space(after(cell));
         let mut links = vec![(Link::Original, edits), (Link::While, target.clone())];
         // It is about all the passage's runs, so it goes when any of them comes back.
         for (_, other) in targets.filter(|(_, it)| !(self.scene.taken && view.is_raised(it))) {
@@ -335,6 +364,8 @@ impl Survey<'_> {
             .chain(values)
             .chain(bound.into_iter().map(Operation::with));
         let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
-        operations.map(|operation| Decision { operation, links: links.clone() }).chain(ending).collect()
+        let mut decisions = operations.map(|operation| Decision { operation, links: links.clone() });
+        let overruled = Decision::releasing(view, self.overruled_claims(passage, rewrite), target);
+        decisions.next().into_iter().chain(overruled).chain(decisions).chain(ending).collect()
     }
 }

@@ -142,6 +142,10 @@ pub(super) struct Supposal<'a> {
 }
 
 impl<'a> Supposal<'a> {
+    pub fn releasing(scope: &'a Scope, released: Vec<Op>) -> Self {
+        Self { scope, spared: OpSet::default(), released }
+    }
+
     pub fn of(view: View, scope: &'a Scope, decisions: &[Decision]) -> Self {
         let spares = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::Spares);
         let spared = OpSet::new(view.history, spares.flat_map(|(_, target)| target.edits.iter().copied()));

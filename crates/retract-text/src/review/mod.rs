@@ -24,6 +24,7 @@ mod merged;
 pub(crate) mod meter;
 mod moves;
 mod names;
+mod overruled;
 mod own_lines;
 mod passages;
 mod pasted;
@@ -43,6 +44,7 @@ mod spots;
 mod survey;
 mod ties;
 mod unauthorized;
+mod whole_words;
 mod window;
 
 pub use clauses::Clauses;

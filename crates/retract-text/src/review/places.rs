@@ -38,6 +38,8 @@ pub enum Refusal {
     Settled(String),
     #[error("this place can only be left as it is, or edited by hand")]
     OnlyLeave,
+    #[error("that would leave a word that nobody wrote; settle this place in another way, or edit it by hand")]
+    FormsWord,
 }
 
 /// What a settlement would write. It fits only the document that made it, until that next changes.
@@ -313,20 +315,26 @@ impl Findings<'_> {
         let of_mark = || self.passage_at(&self.check.iter().find(|it| it.id == place)?.mark);
         let index = entry.map_or_else(of_mark, |entry| survey.passage_of(entry.part)).filter(|_| survey.scene.taken);
         let passage = &survey.passages[index.ok_or(Refusal::OnlyLeave)?];
-        let left = self.left();
+        let (left, checked) = (self.left(), |it: Rewrite| if it.forms_word { Err(Refusal::FormsWord) } else { Ok(it) });
         plan.decisions = match plan.action {
             Action::Keep => {
                 let keeping = self.keeping(passage);
-                let mends = survey.mends(passage, &Supposal::of(survey.scene.view, &survey.scene.scope, &keeping));
+                let supposal = Supposal::of(survey.scene.view, &survey.scene.scope, &keeping);
+                let mending = checked(survey.mending(passage, &supposal))?;
+                if survey.rehearse_keep(passage, &passage.reach, &supposal, &mending).is_some_and(|it| it.1.forms_word)
+                {
+                    return Err(Refusal::FormsWord);
+                }
+                let mends = survey.mends(passage, mending);
                 keeping.into_iter().chain(mends).collect()
             }
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
-                survey.writing(passage, &rewrite, 0)
+                survey.writing(passage, &checked(rewrite)?, 0)
             }
             Action::Remove | Action::Leave => {
                 let places: Vec<_> = self.kept.iter().filter(|it| plan.places.contains(&it.id)).collect();
-                let rewrite = self.removal(passage, &survey.sides(passage), &places, &left);
+                let rewrite = checked(self.removal(passage, &survey.sides(passage), &places, &left))?;
                 if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite, 0) }
             }
         };

@@ -146,6 +146,7 @@ impl Survey<'_> {
             repair => repair.over(window, &traced.margin, &without),
         };
         let [exact, rewrite] = [exact, rewrite].map(|it| it.with_spaces(window, spaced.iter().copied()));
+        let rewrite = if rewrite.forms_word { &exact } else { &rewrite };
         let readings = [&window.read(&traced.margin, &now), &exact.result, &rewrite.result];
         // An edit also keeps hidden what has since come back inside it.
         let is_alone = self.windows[traced.window].1.len() == 1;
@@ -153,8 +154,10 @@ impl Survey<'_> {
             is_alone || window.cells[cell].ops(self.scene.view).any(|op| overlaps(&traced.edits, &[op.into()]))
         };
         let cells = exact.with_changes(readings[0], traced.reach.clone(), is_own);
-        let cells =
-            rewrite.with_changes(readings[0], cells, |cell| is_alone && window.cells[cell].char.is_whitespace());
+        let is_rewritten =
+            |cell: usize| [&rewrite.hides, &rewrite.shows].iter().any(|it| it.binary_search(&cell).is_ok());
+        let counts = |cell: usize| is_rewritten(cell) || (is_alone && window.cells[cell].char.is_whitespace());
+        let cells = rewrite.with_changes(readings[0], cells, counts);
         let cells = rewrite.blanks.iter().fold(cells, |cells, &it| cells.start.min(it)..cells.end.max(it + 1));
         let cells = window.with_changing_spaces(cells, &traced.margin, &readings);
         let passage = self.describe(traced, (passage.id, false), &traced.core, &cells);
@@ -165,9 +168,9 @@ impl Survey<'_> {
             keep: self
                 .rehearse(traced, &cells, Some(&kept), &Rewrite::default())
                 .unwrap_or_else(|| passage.present.clone()),
-            original: spell(&rewrite),
+            original: spell(rewrite),
             by: self.scene.view.authors(traced.rivals.iter().copied()),
-            removes: self.removals(traced, &rewrite),
+            removes: self.removals(traced, rewrite),
         };
         Passage { readings: Some(readings), ..passage }
     }

@@ -19,9 +19,18 @@ const BYTES_PER_STEP: usize = 32;
 /// A reading grows by at most this many characters for the moves that it turns.
 const MOST_ADDED: u32 = 4_096;
 
+/// So many characters on each side hold the rest of a word.
+const WORD: u32 = 64;
+
 /// The copy, with the scope taken back. It is made when it is first needed.
 #[derive(Default)]
 pub(super) struct Rehearsal(RefCell<Option<Checkout>>);
+
+pub(super) struct Rehearsed {
+    pub text: String,
+    /// The text that the moves bring together has a word that nobody wrote.
+    pub forms_word: bool,
+}
 
 impl Survey<'_> {
     /// How some cells read once the scope is taken back, but for what is `kept`, and a rewrite is made. `None` if none of the
@@ -33,9 +42,9 @@ impl Survey<'_> {
         kept: Option<&Supposal>,
         rewrite: &Rewrite,
     ) -> Option<String> {
-        let (view, window) = (self.scene.view, self.window(passage));
-        let (at, len) = window.extent(cells);
-        self.on_copy(passage, cells, kept, |other| spell_between(view, other, (window, at..at + len), rewrite))
+        let (window, (at, len)) = (self.window(passage), self.window(passage).extent(cells));
+        let read = |other: View| spell_between(self, other, (window, at..at + len), rewrite);
+        self.on_copy(passage, cells, kept, read).map(|it| it.text)
     }
 
     /// The same for a `keep`, with the stretch of the present text that it stands for. That is wider than the cells if a
@@ -46,7 +55,7 @@ impl Survey<'_> {
         cells: &Cells,
         kept: &Supposal,
         rewrite: &Rewrite,
-    ) -> Option<(Range<Size>, String)> {
+    ) -> Option<(Range<Size>, Rehearsed)> {
         let (view, window) = (self.scene.view, self.window(passage));
         let (at, len) = window.extent(cells);
         self.on_copy(passage, cells, Some(kept), |other| {
@@ -64,7 +73,7 @@ impl Survey<'_> {
                     span = wider;
                 }
             }
-            Some((span.clone(), spell_between(view, other, (window, span), rewrite)?))
+            Some((span.clone(), spell_between(self, other, (window, span), rewrite)?))
         })
     }
 
@@ -95,12 +104,17 @@ impl Survey<'_> {
 
 /// What lies in the `other` view between the characters that are now on the two sides of some text, after a rewrite of
 /// it. `None` if the two have changed places.
-fn spell_between(view: View, other: View, (window, span): (&Window, Range<Size>), rewrite: &Rewrite) -> Option<String> {
-    let (at, len) = (span.start, span.end - span.start);
+fn spell_between(
+    survey: &Survey,
+    other: View,
+    (window, span): (&Window, Range<Size>),
+    rewrite: &Rewrite,
+) -> Option<Rehearsed> {
+    let (view, at, len) = (survey.scene.view, span.start, span.end - span.start);
     let start = at.chars.checked_sub(1).map_or(0, |at| other.offset_of(other.point_after(view.slot_at(at).0)).chars);
     let next = Some((at + len).chars).filter(|&end| end < view.size().chars);
     let end = next.map_or(other.size(), |end| other.offset_of(other.point_before(view.slot_at(end).0))).chars;
-    let around = (start <= end).then(|| start.saturating_sub(1)..other.size().chars.min(end + 1))?;
+    let around = (start <= end).then(|| start.saturating_sub(WORD)..other.size().chars.min(end + WORD))?;
     let there = Window::new(other, around, MOST_CELLS, |it| it.slots.end..it.slots.end)?;
     let indexes: FxHashMap<_, _> = there.cells.iter().zip(0..).map(|(it, n)| ((it.slot.chain, it.slot.n), n)).collect();
     let moved = |own: &[usize]| {
@@ -116,5 +130,7 @@ fn spell_between(view: View, other: View, (window, span): (&Window, Range<Size>)
     let [hides, shows, blanks, spaces, firm] = [hides, shows, blanks, spaces, firm].map(|cells| moved(cells));
     let (rewrite, past) =
         (Rewrite { hides, shows, blanks, spaces, firm, anew, ..Rewrite::default() }, Past::new(other));
-    Some(rewrite.over(&there, &there.all(), &Lens::new(&past, When::Standing)).spell(&there.cells_at(start..end)))
+    let (result, cells) =
+        (rewrite.over(&there, &there.all(), &Lens::new(&past, When::Standing)), there.cells_at(start..end));
+    Some(Rehearsed { text: result.spell(&cells), forms_word: survey.forms_word_in(&there, &result, &cells) })
 }

@@ -14,7 +14,7 @@ const MOST_OPERATIONS: usize = 512;
 const MOST_STRETCHES: usize = 4096;
 
 /// Some slots to keep in spite of some hiders, while a writer is in effect if one is named.
-struct Kept {
+pub(super) struct Kept {
     slots: Slots,
     hiders: Vec<Op>,
     writer: Option<Op>,
@@ -22,8 +22,14 @@ struct Kept {
 
 impl Survey<'_> {
     /// The effects that show some cells for good, and those of one more operation for each edit whose words must still go
-    /// with it. So many operations are `spent` on the run's choices already.
-    pub fn showing(&self, passage: &Traced, shows: &[usize], spent: usize) -> (Vec<Effect>, Vec<Vec<Effect>>) {
+    /// with it. They also stand for what those have `replaced`. So many operations are `spent` on the run's choices already.
+    pub fn showing(
+        &self,
+        passage: &Traced,
+        shows: &[usize],
+        replaced: Option<Vec<Kept>>,
+        spent: usize,
+    ) -> (Vec<Effect>, Vec<Vec<Effect>>) {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
         let alike = |&a: &usize, &b: &usize| {
             let next = Slot { n: cells[a].slot.n + 1, ..cells[a].slot };
@@ -62,7 +68,7 @@ impl Survey<'_> {
         let is_few = |all: &[Kept]| {
             spent + all.iter().filter_map(|it| it.writer).collect::<FxHashSet<Op>>().len() <= MOST_OPERATIONS
         };
-        let is_read = self.replaced(passage, shows).map(|replaced| all.extend(replaced)).is_some();
+        let is_read = replaced.map(|replaced| all.extend(replaced)).is_some();
         if !is_few(&all) {
             let mut first = FxHashMap::default();
             for writer in all.iter_mut().filter_map(|it| it.writer.as_mut()) {
@@ -90,7 +96,7 @@ impl Survey<'_> {
     }
 
     /// An edit, if it is in effect and a revert of another run could take it back.
-    fn revertible(&self, op: Op) -> Option<Op> {
+    pub fn revertible(&self, op: Op) -> Option<Op> {
         let (view, history) = (self.scene.view, self.scene.view.history);
         let is_edit = history.chain(op.chain).edits_text && history.run_of(op.chain).opening.role != Role::Import;
         (is_edit && !self.scene.scope.owns(op) && view.standing(op) == Standing::InEffect).then_some(op)
@@ -98,7 +104,7 @@ impl Survey<'_> {
 
     /// What earlier edits and the writers of some cells deleted in the gaps beside those, to be hidden by nothing newer.
     /// `None` if there is too much to look at.
-    fn replaced(&self, passage: &Traced, shows: &[usize]) -> Option<Vec<Kept>> {
+    pub fn replaced(&self, passage: &Traced, shows: &[usize]) -> Option<Vec<Kept>> {
         let (view, cells, nobody) = (self.scene.view, &self.window(passage).cells, OpSet::default());
         let run = |op: Op| view.history.chain(op.chain).run;
         let runs: FxHashSet<_> = shows.iter().filter_map(|&it| self.revertible(cells[it].writer)).map(run).collect();

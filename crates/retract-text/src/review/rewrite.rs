@@ -10,6 +10,7 @@ use super::lens::{Edits, Lens, When};
 use super::meter::{affords, is_spent};
 use super::own_lines::Lines;
 use super::survey::{Sides, Survey, Traced};
+use super::whole_words::Leeway;
 use super::window::{Cell, Cells, Reading, Window, whole_values};
 use crate::checkout::{MarkKind, Standing};
 
@@ -28,6 +29,8 @@ pub(super) struct Rewrite {
     pub anew: Vec<(usize, String)>,
     /// How it then reads, but for those spaces.
     pub result: Reading,
+    /// It would leave a word that nobody wrote, so it is neither offered nor made.
+    pub forms_word: bool,
 }
 
 impl Rewrite {
@@ -95,10 +98,12 @@ impl Rewrite {
     }
 
     /// The same with its result read over other cells. It is made on top of what a lens shows.
-    pub fn over(self, window: &Window, cells: &Cells, lens: &Lens) -> Self {
+    pub fn over(&self, window: &Window, cells: &Cells, lens: &Lens) -> Self {
         let result = self.read(window, cells, |_, cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell)));
-        let Self { spaces, .. } = self;
-        Self { result, spaces: Vec::new(), ..self }.with_spaces(window, spaces.into_iter())
+        let [hides, shows, blanks, firm] = [&self.hides, &self.shows, &self.blanks, &self.firm].map(Vec::clone);
+        let (anew, forms_word) = (self.anew.clone(), self.forms_word);
+        Self { hides, shows, blanks, spaces: Vec::new(), firm, anew, result, forms_word }
+            .with_spaces(window, self.spaces.iter().copied())
     }
 
     /// Widens some cells over those that `count` in which the result differs from another reading, but for loose blanks.
@@ -121,7 +126,7 @@ impl Rewrite {
         [count(&mut (0..cells.start).rev()), count(&mut (cells.end..window.cells.len()))]
     }
 
-    fn is_spaced(&self, at: usize) -> bool {
+    pub fn is_spaced(&self, at: usize) -> bool {
         [&self.spaces, &self.firm].iter().any(|it| it.binary_search(&(self.result.cells[at] as usize)).is_ok())
     }
 
@@ -174,6 +179,29 @@ impl Survey<'_> {
     /// made away from it stay, as far as they leave whole values. A value with such a sentence inside it is written again
     /// after that. One that cannot come back whole for another reason is left as it is.
     pub fn restoring(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
+        let (cells, [standing, without]) = (&self.window(passage).cells, self.grounds());
+        let leeway = Leeway {
+            lenses: &[&standing, &without],
+            own: passage.reach.clone(),
+            within: passage.margin.clone(),
+            is_due: &|cell| standing.shows(&cells[cell]) && cells[cell].visible,
+            is_left: &|cell| leave(&cells[cell]),
+            may_show: &|cell| {
+                standing.shows(&cells[cell])
+                    || sides.base.has(cell)
+                    || without.standing(cells[cell].writer) == Standing::InEffect
+            },
+        };
+        self.with_whole_words(passage, self.restoring_values(passage, sides, leave), &passage.margin, &leeway)
+    }
+
+    /// What `original` is made on. A settlement adds to the choices that stand, and must read the same if they are undone.
+    fn grounds(&self) -> [Lens<'_>; 2] {
+        let without = || When::Without(&self.scene.scope);
+        [if self.scene.taken { When::Standing } else { without() }, without()].map(|when| self.scene.lens(when))
+    }
+
+    fn restoring_values(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
         let (window, Sides { base, with, without, .. }) = (self.window(passage), sides);
         let (mut apart, mut frozen) = (self.apart(passage, base), FxHashSet::default());
         let parted = parted_values(window, passage, sides, leave);
@@ -218,10 +246,7 @@ impl Survey<'_> {
         (apart, frozen, parted): (&FxHashMap<usize, Apart>, &FxHashSet<usize>, &[Range<usize>]),
     ) -> Rewrite {
         let (window, Sides { base, with, .. }) = (self.window(passage), sides);
-        let lens = self.scene.lens(When::Without(&self.scene.scope));
-        // A settlement adds to the choices that stand, and must read the same if they are undone.
-        let standing =
-            self.scene.lens(if self.scene.taken { When::Standing } else { When::Without(&self.scene.scope) });
+        let [standing, lens] = self.grounds();
         let (mut hides, mut shows, mut blanks) = (Vec::new(), Vec::new(), Vec::new());
         let parted = parted.iter().filter(|value| !base.cells_of(value).any(|cell| frozen.contains(&cell)));
         let letters: FxHashSet<u32> = parted.clone().flat_map(|value| &base.cells[value.clone()]).copied().collect();
@@ -344,6 +369,12 @@ impl Survey<'_> {
             let goes = !stays && value.clone().any(is_marked);
             going[value].fill(goes);
         }
+        // A sign stays with the digits before it.
+        for token in
+            now.tokens().filter(|it| it.clone().any(|at| now.chars[at].is_numeric() && !going[at])).collect::<Vec<_>>()
+        {
+            token.filter(|&at| now.chars[at] == '%').for_each(|at| going[at] = false);
+        }
         let mut hides: Vec<usize> = wide.filter(|&at| going[at]).map(|at| now.cells[at] as usize).collect();
         let lens = scene.lens(When::Standing);
         hides.retain(|&cell| !window.cells[cell].soft || lens.keeps(&window.cells[cell]));
@@ -354,7 +385,11 @@ impl Survey<'_> {
         let shown = |_, cell: &Cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell));
         let rewrite = Rewrite { hides, ..Rewrite::default() };
         let blanks = loose_blanks(window, &rewrite.read(window, &margin, shown), &rewrite.hides);
-        Rewrite { blanks, ..rewrite }.finish(window, &margin, shown, |pair| now.has_pair(pair))
+        let rewrite = Rewrite { blanks, ..rewrite }.finish(window, &margin, shown, |pair| now.has_pair(pair));
+        let shows = |cell: usize| window.cells[cell].visible;
+        let (own, within) = (whole_values(cells.clone(), &[&now]), margin.clone());
+        let leeway = Leeway { lenses: &[&lens], own, within, is_due: &shows, is_left: &|_| false, may_show: &shows };
+        self.with_whole_words(passage, rewrite, &margin, &leeway)
     }
 }
 
@@ -363,7 +398,7 @@ fn parted_values(window: &Window, passage: &Traced, sides: &Sides, leave: &dyn F
     let is_parted = |value: &Range<usize>| {
         let cells = sides.base.cells_of(value);
         passage.reach.contains(&cells.start)
-            && cells.clone().any(|cell| sides.spares(cell))
+            && cells.clone().any(|cell| sides.spares(cell) && !sides.base.has(cell))
             && !window.cells[cells].iter().any(leave)
     };
     if sides.spared.is_empty() { Vec::new() } else { sides.base.values().filter(is_parted).collect() }

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, is_letter, values};
-use rustc_hash::FxHashSet;
+use retract_prose::VALUE_CONTEXT;
 
 use super::choices::{Decision, overlaps};
 use super::lens::{Edits, Supposal, When};
@@ -11,9 +10,10 @@ use super::meter::spend;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, without};
 use super::survey::{Survey, Traced};
-use super::window::{Cell, Reading, whole_values};
+use super::whole_words::Leeway;
+use super::window::Cell;
 use crate::checkout::{MarkKind, Standing, View};
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::rules::gaps::origins_after;
 use crate::rules::{key_before, softening};
 
@@ -80,100 +80,37 @@ impl Survey<'_> {
     }
 
     /// What a settlement `keep` mends in its result. Two whole words that would touch for the first time get a soft space,
-    /// and of two such spaces the second turns soft. A value that never stood is left as it reads now.
+    /// and of two such spaces the second turns soft. Each word is one that someone wrote.
     pub fn mending(&self, passage: &Traced, keeping: &Supposal) -> Rewrite {
         let (window, decided) = (self.window(passage), self.scene.lens(When::Decided(keeping)));
         let cells = window.around(&passage.margin, VALUE_CONTEXT as u32, &window.all());
-        let (kept, now) = (window.read(&cells, &decided), window.read(&cells, &self.scene.lens(When::Now)));
-        let [spaces, _] = self.parting(passage, &kept, &now);
-        let (parted, mut mended) = (Rewrite { spaces, ..Rewrite::to(kept) }, Rewrite::default());
-        let kept = &parted.result;
-        for value in with_hyphens(&kept.chars, parted.values()) {
-            if self.is_word(passage, &now, &kept.cells[value.clone()]) {
-                continue;
-            }
-            for cell in whole_values(kept.cells_of(&value), &[&now]).filter(|&cell| !window.cells[cell].soft) {
-                mended.hides.extend((kept.has(cell) && !now.has(cell)).then_some(cell));
-                mended.shows.extend((now.has(cell) && !kept.has(cell)).then_some(cell));
-            }
-        }
-        for cells in [&mut mended.hides, &mut mended.shows] {
-            cells.sort_unstable();
-            cells.dedup();
-        }
-        let mended = mended.over(window, &cells, &decided);
-        let [spaces, blanks] = self.parting(passage, &mended.result, &now);
-        Rewrite { spaces, blanks, ..mended }
-    }
-
-    /// Whether some cells are a value `now`, or have been one.
-    fn is_word(&self, passage: &Traced, now: &Reading, cells: &[u32]) -> bool {
-        let (view, window) = (self.scene.view, self.window(passage));
-        let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
-        // Letters that one run wrote, with no further letter of that run against them.
-        let run = |cell: u32| view.history.chain(window.cells[cell as usize].slot.chain).run;
-        let goes_on = |it: &Cell| {
-            (is_letter(it.char) || it.char == '-') && view.history.chain(it.slot.chain).run == run(cells[0])
-        };
-        let is_changed = |&cell: &u32| {
-            let Cell { marks, slot, writer, .. } = window.cells[cell as usize];
-            let mut claims = view.marks().of_kind(marks, slot.n, MarkKind::Keep);
-            let mut asides = view.history.whole_edits(writer.into()).start..view.history.whole_edits(writer.into()).end;
-            let counts = |op: Op| view.history.is_claim(op, Aside::Value) && view.standing(op) != Standing::Withdrawn;
-            claims.any(counts) || asides.any(|seq| counts(Op { seq, ..writer }))
-        };
-        let is_plain = || {
-            cells.iter().all(|&cell| run(cell) == run(cells[0]) && !is_changed(&cell))
-                && self.edited(passage, &own, 0).count() == cells.len()
-                && !self
-                    .edited(passage, &(own.start..own.start), 1)
-                    .take_while(|it| it.slot != window.cells[own.start].slot)
-                    .any(goes_on)
-                && !self.edited(passage, &(own.end..own.end), 1).skip(1).any(goes_on)
-        };
-        now.has_value(cells) || is_plain() || self.stood(passage, cells, Reading::has_value)
-    }
-
-    /// The cells after which a soft space goes in what is `kept`, and the spaces that turn soft.
-    fn parting(&self, passage: &Traced, kept: &Reading, now: &Reading) -> [Vec<usize>; 2] {
-        let window = self.window(passage);
-        let is_new = |&at: &usize| {
-            let pair = &kept.cells[at - 1..=at];
-            window.takes_space([pair[0], pair[1]])
-                && !now.has_pair(pair)
-                && !self.stood(passage, pair, Reading::has_pair)
-        };
-        let seams: Vec<usize> = (1..kept.cells.len()).filter(is_new).collect();
-        let is_word = |cells: &[u32]| self.is_word(passage, now, cells);
-        // The nearest value on one side of a seam.
-        let side = |chars: Range<usize>, is_last: bool| {
-            let mut all = values(&kept.chars[chars.clone()]).map(|it| chars.start + it.start..chars.start + it.end);
-            if is_last { all.last() } else { all.next() }.is_none_or(|value| is_word(&kept.cells[value]))
-        };
-        let ends: Vec<usize> = [0].into_iter().chain(seams).chain([kept.cells.len()]).collect();
-        let parts = |it: &&[usize]| side(it[0]..it[1], true) && side(it[1]..it[2], false);
-        let spaces = ends.windows(3).filter(parts).map(|it| kept.cells[it[1] - 1] as usize).collect();
+        let (now, shows) = (window.read(&cells, &self.scene.lens(When::Now)), |cell: usize| window.cells[cell].visible);
+        let kept = Rewrite::to(window.read(&cells, &decided));
+        let own = kept.with_changes(&now, passage.reach.clone(), |cell| passage.margin.contains(&cell));
+        let (lenses, within) = (&[&decided], cells.clone());
+        let leeway = Leeway { lenses, own, within, is_due: &shows, is_left: &|_| false, may_show: &shows };
+        let mended = self.with_whole_words(passage, kept, &cells, &leeway);
         let is_space = |&cell: &u32| window.cells[cell as usize].char == ' ' && !window.cells[cell as usize].soft;
-        let is_doubled = |pair: &&[u32]| {
-            pair.iter().all(is_space) && !now.has_pair(pair) && !self.stood(passage, pair, Reading::has_pair)
-        };
-        [spaces, kept.cells.windows(2).filter(is_doubled).map(|pair| pair[1] as usize).collect()]
+        let is_doubled = |pair: &&[u32]| pair.iter().all(is_space) && !now.has_pair(pair) && !self.stood(passage, pair);
+        let blanks = mended.result.cells.windows(2).filter(is_doubled).map(|pair| pair[1] as usize).collect();
+        Rewrite { blanks, ..mended }
     }
 
     /// What it writes for that.
-    pub fn mends(&self, passage: &Traced, keeping: &Supposal) -> Vec<Decision> {
+    pub fn mends(&self, passage: &Traced, mending: Rewrite) -> Vec<Decision> {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
         let targets = self.edits_by_target(&passage.edits).into_iter().take(1);
         let links: Vec<_> = targets.map(|(_, target)| (Link::While, target.clone())).collect();
-        let space = |cell: usize| Operation::soft_space(origins_after(view, Some(cells[cell].slot), false));
-        let Rewrite { hides, shows, spaces, blanks, .. } = self.mending(passage, keeping);
-        let (shown, bound) = self.showing(passage, &shows, 0);
+        let after = |cell: usize| origins_after(view, Some(cells[cell].slot), false);
+        let Rewrite { hides, shows, spaces, blanks, firm, .. } = mending;
+        let (shown, bound) = self.showing(passage, &shows, Some(Vec::new()), 0);
         let marks = Vec::from_iter(hides.into_iter().map(|cell| Effect::Cover(cells[cell].slot.into())).chain(shown));
         let marks = [marks].into_iter().chain(bound).filter(|it| !it.is_empty()).map(Operation::with);
         let softened = blanks.into_iter().map(|cell| softening(view, cells[cell].slot));
         spaces
             .into_iter()
-            .map(space)
+            .map(|cell| Operation::soft_space(after(cell)))
+            .chain(firm.into_iter().map(|cell| Operation::space(after(cell))))
             .chain(softened)
             .chain(marks)
             .map(|operation| Decision { operation, links: links.clone() })
@@ -188,8 +125,8 @@ impl Survey<'_> {
         before.chain(cells[own.clone()].iter().filter(counts)).chain(cells[own.end..].iter().filter(counts).take(more))
     }
 
-    /// Whether some cells passed a test after one of the latest edits that wrote them or deleted there.
-    fn stood(&self, passage: &Traced, cells: &[u32], test: fn(&Reading, &[u32]) -> bool) -> bool {
+    /// Whether two cells were neighbours after one of the latest edits that wrote them or deleted there.
+    fn stood(&self, passage: &Traced, cells: &[u32]) -> bool {
         let (view, window) = (self.scene.view, self.window(passage));
         let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
         let near = self.edited(passage, &own, 1);
@@ -208,26 +145,9 @@ impl Survey<'_> {
             cells.iter().map(|&cell| window.cells[cell as usize].writer).max_by(|a, b| view.history.by_age(a, b)),
         );
         let context = window.around(&own, WITNESS_CONTEXT, &window.all());
-        // A word may have been finished by the key after it, or have first stood when racing edits met.
-        let mut all = Vec::from_iter(self.edited(passage, &own, 1).map(|it| it.writer).chain(edits.iter().copied()));
-        all.sort_by(|a, b| view.history.by_age(b, a));
-        let mut runs = FxHashSet::default();
-        let latest = all.into_iter().filter(|op| runs.insert(view.history.chain(op.chain).run)).collect();
-        let merged = Some(latest).filter(|_| window.cells[own.start].char != ' ');
-        let mut versions = edits.into_iter().map(|op| Edits::from_elem(op, 1)).chain(merged).map(When::After);
-        versions.any(|when| test(&window.read(&context, &self.scene.lens(when)), cells))
+        let mut versions = edits.into_iter().map(|op| When::After(Edits::from_elem(op, 1)));
+        versions.any(|when| window.read(&context, &self.scene.lens(when)).has_pair(cells))
     }
-}
-
-/// Some values of a text, each with the hyphens against it, and the hyphens that stand alone.
-fn with_hyphens(chars: &[char], mut values: Vec<Range<usize>>) -> Vec<Range<usize>> {
-    values.extend((0..chars.len()).filter(|&at| chars[at] == '-').map(|at| at..at + 1));
-    values.sort_by_key(|value| value.start);
-    values.dedup_by(|next, last| {
-        let is_one = next.start < last.end || (next.start == last.end && chars[last.end - 1..=last.end].contains(&'-'));
-        is_one.then(|| last.end = last.end.max(next.end)).is_some()
-    });
-    values
 }
 
 impl View<'_> {

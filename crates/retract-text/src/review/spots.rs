@@ -206,8 +206,8 @@ impl Findings<'_> {
     fn long(&self, traced: &Traced, left: &OpSet) -> Long {
         let survey = &self.survey;
         let sides = survey.scene.taken.then(|| survey.sides(traced));
-        let restoring = sides.as_ref().map(|sides| {
-            let rewrite = survey.restoring(traced, sides, &|cell| left.wrote(cell.slot));
+        let restoring = sides.as_ref().map(|sides| survey.restoring(traced, sides, &|cell| left.wrote(cell.slot)));
+        let restoring = restoring.filter(|it| !it.forms_word).map(|rewrite| {
             let removes = survey.removals(traced, &rewrite);
             (rewrite, removes)
         });
@@ -225,8 +225,9 @@ impl Findings<'_> {
     ) -> Vec<Outcome> {
         let (survey, window) = (&self.survey, self.survey.window(traced));
         let cells = window.cells_at(text);
-        let removal = long.sides.as_ref().filter(|_| places.iter().any(|it| it.mark.len.chars > 0)).map(|sides| {
-            let rewrite = self.removal(traced, sides, places, left);
+        let sides = long.sides.as_ref().filter(|_| places.iter().any(|it| it.mark.len.chars > 0));
+        let removal = sides.map(|sides| self.removal(traced, sides, places, left)).filter(|it| !it.forms_word);
+        let removal = removal.map(|rewrite| {
             let (removes, spaces) = (survey.removals(traced, &rewrite), rewrite.blanks_beside(window, &cells));
             Outcome { action: Action::Remove, text: rewrite.spell(&cells), removes, spaces }
         });
@@ -261,11 +262,10 @@ impl Findings<'_> {
         let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
         let [kept, now] = [When::Decided(&keeping), When::Now].map(|when| survey.scene.lens(when));
         // An edit that is kept also hides again what has since come back inside it, however far that goes.
-        let (mut cells, Rewrite { hides, shows, spaces, blanks, .. }) = (cells, survey.mending(traced, &keeping));
+        let (mut cells, mending) = (cells, survey.mending(traced, &keeping));
         let (context, kept, now) = loop {
             let context = window.around(&cells, (cells.len() as u32).max(CONTEXT), &window.all());
-            let [hides, shows, spaces, blanks] = [&hides, &shows, &spaces, &blanks].map(Vec::clone);
-            let kept = Rewrite { hides, shows, spaces, blanks, ..Rewrite::default() }.over(window, &context, &kept);
+            let kept = mending.over(window, &context, &kept);
             let now = window.read(&context, &now);
             let wider = kept.with_changes(&now, cells.clone(), |_| true);
             if std::mem::replace(&mut cells, wider) == cells {
@@ -276,10 +276,13 @@ impl Findings<'_> {
         let restoring = survey.restoring(traced, &sides, &|cell| left.wrote(cell.slot));
         let rewrites = removal.map(|it| (Action::Remove, it)).into_iter().chain([(Action::Restore, restoring)]);
         let rewrites = rewrites.map(|(action, it)| (action, it.over(window, &context, &standing)));
-        let results: Vec<_> = rewrites.chain([(Action::Keep, kept)]).collect();
+        let mut results: Vec<_> = rewrites.chain([(Action::Keep, kept)]).collect();
+        results.retain(|(_, it)| !it.forms_word);
         let cells = results.iter().fold(cells, |cells, (_, it)| it.with_changes(&now, cells, |_| true));
         let own = extent(&cells);
-        let rehearsed = results.last().and_then(|(_, kept)| survey.rehearse_keep(traced, &cells, &keeping, kept));
+        let kept = results.last().filter(|(action, _)| *action == Action::Keep);
+        let mut rehearsed = kept.and_then(|(_, kept)| survey.rehearse_keep(traced, &cells, &keeping, kept));
+        results.pop_if(|_| rehearsed.take_if(|(_, it)| it.forms_word).is_some());
         let span = rehearsed.as_ref().map_or(own.clone(), |(span, _)| span.clone());
         let slice = |start: Size, end: Size| survey.scene.view.slice(start.chars as usize..end.chars as usize);
         let (before, after) = (slice(span.start, own.start), slice(own.end, span.end));
@@ -288,7 +291,7 @@ impl Findings<'_> {
             let blanks = rewrite.blanks_beside(window, &cells);
             let inside = [blanks[0].min((own.start - span.start).chars), blanks[1].min((span.end - own.end).chars)];
             let text = match &rehearsed {
-                Some((_, text)) if *action == Action::Keep => text.clone(),
+                Some((_, rehearsed)) if *action == Action::Keep => rehearsed.text.clone(),
                 _ => {
                     let start = before.chars().take(((own.start - span.start).chars - inside[0]) as usize);
                     start.chain(rewrite.spell(&cells).chars()).chain(after.chars().skip(inside[1] as usize)).collect()

@@ -343,8 +343,16 @@ impl Reading {
 
     /// The rows of characters without white space.
     pub fn tokens(&self) -> impl Iterator<Item = Range<usize>> {
+        self.rows_between(char::is_whitespace)
+    }
+
+    pub fn lines(&self) -> impl Iterator<Item = Range<usize>> {
+        self.rows_between(is_line_end)
+    }
+
+    fn rows_between(&self, parts: fn(char) -> bool) -> impl Iterator<Item = Range<usize>> {
         let mut end = 0;
-        let rows = self.chars.split(|c| c.is_whitespace()).map(move |row| {
+        let rows = self.chars.split(move |&c| parts(c)).map(move |row| {
             end += row.len() + 1;
             end - 1 - row.len()..end - 1
         });

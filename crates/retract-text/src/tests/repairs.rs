@@ -251,3 +251,30 @@ fn a_revert_beside_edits_that_raced_overrules_neither() {
         assert_eq!(document.agreed_text(), before);
     }
 }
+
+/// A draft of so many characters is written after `Pay`, and erased again.
+fn with_long_gap(chars: usize) -> (Document, RunId) {
+    let (mut document, agent, lawyer) = story("Pay in days.", &["in [|30+15 ]days"], &["[30|60]+", "+[15|10]"]);
+    let kim = document.start("kim");
+    document.splice(kim, 3, 0, &" draft".repeat(chars / 6));
+    document.splice(kim, 3, chars / 6 * 6, "");
+    document.change(lawyer, "days[|!]");
+    (document, agent)
+}
+
+#[test]
+fn a_word_beside_hidden_text_of_any_length_is_whole_or_marked() {
+    for chars in [60, 600, 6_000, 600_000] {
+        let (mut document, agent) = with_long_gap(chars);
+        document.take_back(agent);
+        assert_eq!(document.agreed_text(), "Pay in 60 10 days!.", "{chars} hidden characters");
+    }
+}
+
+#[test]
+fn a_review_stays_given_up_although_another_has_run_inside_it() {
+    let (mut document, agent, _) = long_run(40);
+    let revert = document.take_back(agent);
+    let cut_short = Patience::Steps(10).review(|| (document.report(revert), Patience::BRIEF.review(|| ())));
+    assert!(cut_short.is_none());
+}

@@ -9,12 +9,19 @@ use smallvec::SmallVec;
 use super::strip::{Cell, Shows, Strip, Unit};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View};
-use crate::local::{Aside, Op};
+use crate::local::{Aside, Op, Slot};
 use crate::review::lens::{Edits, Lens, Past, When};
 use crate::review::meter::is_spent;
+use crate::rules::key_before;
 
 /// Of the changes at a place, so many of the latest are read, and those that wrote what shows or deleted against it.
 const MOST_CHANGES: usize = 192;
+/// Fewer are where all of them would have more cells than this, but not fewer than the least.
+const MOST_CELLS: usize = 1_024 * MOST_CHANGES;
+const LEAST_CHANGES: usize = 8;
+
+/// A word is unfinished if its row changes it within so many keys, as after a space that is erased again.
+const SLIP_KEYS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Life {
@@ -28,22 +35,26 @@ pub(super) struct Life {
     is_seen: bool,
     /// When it last stood, that was only between two keys of a row.
     has_passed: bool,
+    /// The changes that began it, by their places in the order of age, but for those that a row of keys soon went on from.
+    finishers: SmallVec<[usize; 1]>,
 }
 
 /// The cell before which a change has left its writer's caret.
 struct Caret {
     key: Op,
     cell: usize,
+    /// The last few changes of the row that has led here, by their places in the order of age.
+    row: SmallVec<[usize; SLIP_KEYS]>,
 }
 
 impl Caret {
     /// `places` are the cells at which the change worked, in order.
-    fn after(strip: &Strip, places: &[(usize, Op)]) -> Self {
+    fn after(strip: &Strip, places: &[(usize, Op)], row: SmallVec<[usize; SLIP_KEYS]>) -> Self {
         let written = places.iter().filter(|&&(index, op)| strip.cells[index].writer == op);
         let last =
             written.filter(|it| strip.cells[it.0].form == Form::Text).max_by_key(|&&(index, op)| (op.seq, index));
         let edit = places.iter().find(|it| !strip.view.history.is_aside(it.1)).unwrap_or(&places[0]);
-        Self { key: edit.1, cell: last.map_or(places[0].0, |&(index, _)| index + 1) }
+        Self { key: edit.1, cell: last.map_or(places[0].0, |&(index, _)| index + 1), row }
     }
 
     /// Whether the run's next change types or erases on from here, among the `words` that it found.
@@ -151,7 +162,46 @@ fn was_half_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
     })
 }
 
+/// What someone wrote at one place.
+pub(in crate::review) struct Written {
+    /// Oldest first.
+    pub words: Vec<Vec<Slot>>,
+    /// The characters of two words that touch.
+    pub seams: Vec<[Slot; 2]>,
+}
+
+/// That around some slots. `None` if there is too much there to tell.
+pub(in crate::review) fn written_at(past: &Past, first: Slot, last: Slot) -> Option<Written> {
+    let (view, strip) = (past.view, Strip::around_slots(past, first, last)?);
+    let lives = Some(lives_within_bounds(&strip, past)).filter(|(_, is_whole)| *is_whole)?.0;
+    let run = |index: &usize| view.history.chain(strip.cells[*index].slot.chain).run;
+    let is_part = |unit: &Unit| {
+        let mut finished = lives.iter().filter(|(_, life)| !life.finishers.is_empty());
+        finished.any(|(whole, _)| unit.cells().iter().all(|index| whole.cells().contains(index)))
+    };
+    // Whoever typed on from a word had not finished it, although a colleague may have seen it meanwhile.
+    let is_finished = |unit: &Unit, life: &Life| match life.since {
+        Some(_) => !life.finishers.is_empty(),
+        None => unit.cells().iter().all(|it| run(it) == run(&unit.cells()[0])) && !is_part(unit),
+    };
+    let written = lives.iter().filter(|(unit, life)| life.is_written(view) && is_finished(unit, life));
+    let (mut words, mut seams, slot) = (Vec::new(), Vec::new(), |index: usize| strip.cells[index].slot);
+    for (unit, _) in written {
+        match unit {
+            Unit::Word(cells) => words.push(Vec::from_iter(cells.iter().copied().map(slot))),
+            Unit::Seam(cells) => seams.push(cells.map(slot)),
+        }
+    }
+    words.sort_by_cached_key(|word| word.iter().map(|&slot| view.history.clock(view.history.writer(slot))).max());
+    Some(Written { words, seams })
+}
+
 pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
+    lives_within_bounds(strip, past).0
+}
+
+/// Also says whether all the changes were read.
+fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
     let (view, history) = (strip.view, strip.view.history);
     let change = |op: Op| history.graph.change_of(history.lv(op));
     // Each change, with the cells at which its operations worked.
@@ -163,12 +213,14 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     }
     let mut changes: Vec<_> = places.into_values().collect();
     changes.sort_by(|a, b| history.by_age(&a[0].1, &b[0].1));
-    let is_there = |index: usize| strip.cells.get(index).is_some_and(|cell| cell.shows != Shows::No);
+    let is_there = |index: usize| strip.cells.get(index).is_some_and(|cell| cell.shows == Shows::Yes);
     let shows = |&(index, op): &(usize, Op)| match strip.cells[index].writer == op {
         true => is_there(index),
         false => view.standing(op) == Standing::InEffect && (is_there(index.wrapping_sub(1)) || is_there(index + 1)),
     };
-    let latest = changes.split_off(changes.len().saturating_sub(MOST_CHANGES));
+    let most = (MOST_CELLS / strip.cells.len().max(1)).clamp(LEAST_CHANGES, MOST_CHANGES);
+    let latest = changes.split_off(changes.len().saturating_sub(most));
+    let is_whole = changes.iter().all(|places| places.iter().any(shows));
     changes.retain(|places| places.iter().any(shows));
     changes.extend(latest);
 
@@ -176,7 +228,7 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     // What each change began, until the next key shows it to have been passing.
     let mut fresh = BTreeMap::<u32, Vec<Unit>>::new();
     let mut carets = BTreeMap::<u32, Caret>::new();
-    for places in changes.iter().take_while(|_| !is_spent()) {
+    for (age, places) in changes.iter().enumerate().take_while(|_| !is_spent()) {
         let op = places[0].1;
         let [before, after] = [false, true].map(|after| read(strip, past, op, after));
         let nearest = |unit: &Unit| {
@@ -188,6 +240,15 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
         let previous = history.prev(history.graph.op(change(op).start)).map(|prev| change(prev).start);
         let key = previous.and_then(|it| carets.get(&it)).filter(|it| it.leads_to(strip, places, &before));
         let mut passing = key.and(previous).and_then(|previous| fresh.remove(&previous)).unwrap_or_default();
+        let caret = key.or_else(|| carets.get(&previous?).filter(|_| key_before(view, op).is_some()));
+        let mut row = caret.map(|it| it.row.clone()).unwrap_or_default();
+        // What the key before spelt has only passed, and so has what anyone has just spelt, if this key ends it.
+        for (unit, life) in lives.iter_mut().filter(|(unit, it)| !it.finishers.is_empty() && !after.contains(unit)) {
+            let is_recent = |by: &usize| row.first().is_some_and(|first| first <= by) && before.contains(unit);
+            life.finishers.retain(|by| row.last() != Some(by) && !is_recent(by));
+        }
+        row.drain(..row.len() / SLIP_KEYS);
+        row.push(age);
         for unit in &before {
             let life = lives.entry(unit.clone()).or_default();
             life.is_seen |= !passing.contains(unit);
@@ -196,7 +257,7 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
                 life.end(past, nearest(unit), key.filter(|_| is_typed()).map(|it| it.key));
             }
         }
-        carets.insert(change(op).start, Caret::after(strip, places));
+        carets.insert(change(op).start, Caret::after(strip, places, row));
         passing.retain(|unit| after.contains(unit));
         for unit in after.into_iter().filter(|unit| !before.contains(unit)) {
             let (life, by) = (lives.entry(unit.clone()).or_default(), nearest(&unit));
@@ -209,6 +270,7 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
             }
             life.lasted |= is_freed(strip, &unit, by);
             (life.since, life.has_passed) = (Some(by), false);
+            life.finishers.push(age);
             passing.push(unit);
         }
         fresh.insert(change(op).start, passing);
@@ -222,7 +284,7 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     let mut releases: Vec<Op> = keepers.iter().flat_map(|&op| history.releasing(op)).filter(ends_outgrown).collect();
     releases.sort_by(|a, b| history.by_age(b, a));
     releases.dedup();
-    let released = releases.into_iter().take(MOST_CHANGES).flat_map(|op| read(strip, past, op, true));
+    let released = releases.into_iter().take(most).flat_map(|op| read(strip, past, op, true));
     keepers.retain(|&op| view.standing(op) == Standing::InEffect && history.chain(op.chain).edits_text);
     keepers.sort_by(|a, b| history.by_age(b, a));
     keepers.dedup();
@@ -235,7 +297,7 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
             |it: &Unit| history.is_claim(claim, Aside::Replacement) && lives.get(it).is_some_and(|it| it.has_passed);
         Vec::from_iter(read(strip, past, claim, false).into_iter().filter(|it| !is_half(it)))
     };
-    let witnessed = Vec::from_iter(keepers.into_iter().take(MOST_CHANGES).take_while(|_| !is_spent()).flat_map(page));
+    let witnessed = Vec::from_iter(keepers.into_iter().take(most).take_while(|_| !is_spent()).flat_map(page));
     // Where the last keys raced, a run's word first stood on the page that they left together.
     let heads = heads(past, changes.iter().map(|places| places[0].1));
     let mut met = if heads.len() > 1 { strip.then(&Lens::new(past, When::After(heads))) } else { Vec::new() };
@@ -244,5 +306,5 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     for unit in fresh.into_values().flatten().chain(witnessed).chain(released).chain(met) {
         lives.entry(unit).or_default().lasted = true;
     }
-    lives
+    (lives, is_whole)
 }

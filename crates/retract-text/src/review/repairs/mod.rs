@@ -20,10 +20,12 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(super) use self::lives::{Written, written_at};
+
 use self::guards::Guard;
 use self::lives::{Lives, lives, read};
 use self::quiet::Calm;
-use self::strip::{CLOSE_LOOK, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
+use self::strip::{CLOSE_LOOK, Cell, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
 use super::blame::Blame;
 use super::choices::Decision;
@@ -254,10 +256,12 @@ impl<'a> Repairer<'a> {
         self.hold_changed_values(&mut strip);
         let mut repair = self.judge(&mut strip);
         // What is left out can have parted the letters that seem to have been one word.
-        if repair.is_some() && strip.cells.iter().any(|cell| cell.elides) {
+        if repair.is_some() && strip.elides() {
             strip = Strip::around(self.view, words, CLOSE_LOOK);
             repair = self.judge(&mut strip);
         }
+        // No letter comes or goes on a guess. The word then stays, and is marked.
+        repair.take_if(|it| strip.elides() && !(it.hides.is_empty() && it.shows.is_empty()));
         repair.into_iter().for_each(|repair| self.write(&strip, repair));
         self.single_spaces(&mut strip);
         strip
@@ -362,8 +366,26 @@ impl<'a> Repairer<'a> {
         formed.retain(|unit| {
             !lives.keys().any(|word| is_part(unit, word) && self.is_raced(strip, word.cells().iter().copied()))
         });
-        let repair = (!formed.is_empty()).then(|| tiling::repair(strip, &lives, &now, &formed));
-        repair.filter(|repair| !self.overrules(strip, &lives, repair))
+        let must_stay = |index| self.must_stay(strip, index);
+        let repair = (!formed.is_empty()).then(|| tiling::repair(self, strip, &lives, &now, &formed));
+        repair.filter(|repair| !repair.hides.iter().copied().any(must_stay) && !self.overrules(strip, &lives, repair))
+    }
+
+    /// Whether a cell is a standing letter of another run, which the turned edits have never hidden.
+    fn must_stay(&self, strip: &Strip, index: usize) -> bool {
+        let (view, cell) = (self.view, &strip.cells[index]);
+        let run = view.history.chain(cell.writer.chain).run;
+        cell.char.is_alphanumeric()
+            && view.standing(cell.writer) == Standing::InEffect
+            && self.turn.held.iter().chain(self.turn.lifted).all(|target| target.run != run)
+            && !strip.marking(cell, MarkKind::Delete).any(|op| view.acts(MarkKind::Delete, op))
+            && !self.is_turned(cell)
+    }
+
+    /// Whether the turned edits wrote a cell, or have hidden it.
+    fn is_turned(&self, cell: &Cell) -> bool {
+        let hiders = self.view.marks().hiders(cell.marks, cell.slot.n);
+        hiders.map(|(_, op)| op).chain([cell.writer]).any(|op| self.turned.holds(op))
     }
 
     /// Whether a repair would hide a standing edit's letter although all of its word shows, or would overrule a standing
@@ -372,10 +394,7 @@ impl<'a> Repairer<'a> {
         let (view, cells) = (self.view, &strip.cells);
         let is_others = |op: Op| view.standing(op) == Standing::InEffect && !self.turned.holds(op);
         let is_deleted = |index: usize| strip.marking(&cells[index], MarkKind::Delete).any(is_others);
-        let is_typed = |&index: &usize| {
-            let mut hiders = view.marks().hiders(cells[index].marks, cells[index].slot.n);
-            is_others(cells[index].writer) && !hiders.any(|(_, op)| self.turned.holds(op))
-        };
+        let is_typed = |&index: &usize| is_others(cells[index].writer) && !self.is_turned(&cells[index]);
         let has_word = |index: usize| {
             let words = lives.iter().filter(|(word, life)| word.cells().contains(&index) && life.birth(view).is_some());
             words.map(|(word, _)| word.cells()).any(|word| word.iter().all(|&it| cells[it].shows != Shows::No))

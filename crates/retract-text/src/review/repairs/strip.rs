@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, View, would_touch};
 use crate::local::{Op, Slot, count_step};
-use crate::review::lens::Lens;
+use crate::review::lens::{Edits, Lens, Past, When};
 
 static NOBODY: &OpSet = &{ OpSet::EMPTY };
 
@@ -19,7 +19,11 @@ const WORDLESS: usize = 8;
 const CONTEXT_BLANKS: usize = 3;
 /// Of a longer gap than twice this, the middle is left out: at a first look, and before a repair is written.
 pub(super) const GLANCE: usize = 96;
-pub(super) const CLOSE_LOOK: usize = 384;
+pub(super) const CLOSE_LOOK: usize = 32_768;
+/// A strip around some slots has at most so many cells on each side of them, and twice as many among them.
+const AROUND_SLOTS: usize = 384;
+/// There, so many blanks that were not on their writer's page count as one.
+const UNSURE_BLANKS: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Shows {
@@ -38,6 +42,18 @@ pub(super) struct Cell {
     pub shows: Shows,
     /// Hidden slots between this one and the next are left out.
     pub elides: bool,
+}
+
+impl Cell {
+    fn shows_through(&self, lens: &Lens) -> Shows {
+        let (marks, written) = (lens.view().marks(), lens.standing(self.writer) == Standing::InEffect);
+        let is_kept = || marks.of_kind(self.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
+        match marks.shows(self.marks, self.slot.n, written, |kind, op| lens.acts(kind, op)) {
+            false => Shows::No,
+            true if self.form == Form::Text || is_kept() => Shows::Yes,
+            true => Shows::IfNeeded,
+        }
+    }
 }
 
 /// Something on a page that somebody must have written, by its cells.
@@ -154,6 +170,45 @@ impl<'v> Strip<'v> {
         Self { view, cells, focus, goes_on: [text.start > 0, text.end < len] }
     }
 
+    /// From one slot to another, with some words on each side, hidden or not. `None` if the second does not soon follow.
+    pub fn around_slots(past: &Past<'v>, first: Slot, last: Slot) -> Option<Self> {
+        let (view, writer) = (past.view, past.view.history.writer(last));
+        let run = |op: Op| view.history.chain(op.chain).run;
+        let page = Lens::new(past, When::After(Edits::from_elem(writer, 1)));
+        let side = |from: Point, forward| {
+            let (mut all, mut cells, mut blanks) = (cells_from(view, Some(from), forward), Vec::new(), 0);
+            while blanks < CONTEXT_BLANKS * UNSURE_BLANKS && cells.len() < AROUND_SLOTS {
+                let Some(cell) = all.next() else { break };
+                // One that was not on its writer's page may lie inside the word.
+                let is_sure = || {
+                    cell.shows_through(&page) == Shows::Yes
+                        || (run(cell.writer) == run(writer) && cell.writer.seq > writer.seq)
+                };
+                if cell.form == Form::Text && cell.char.is_whitespace() {
+                    blanks += if is_sure() { UNSURE_BLANKS } else { 1 };
+                }
+                cells.push(cell);
+            }
+            (cells, all.next().is_some())
+        };
+        let mut own = Vec::new();
+        cells_from(view, Some(view.point_before(first)), true).take(2 * AROUND_SLOTS).find_map(|cell| {
+            let is_last = cell.slot == last;
+            own.push(cell);
+            is_last.then_some(())
+        })?;
+        let ((mut cells, has_before), (after, has_after)) =
+            (side(view.point_before(first), false), side(view.point_after(last), true));
+        cells.reverse();
+        let focus = cells.len()..cells.len() + own.len();
+        cells.extend(own.into_iter().chain(after));
+        Some(Self { view, cells, focus, goes_on: [has_before, has_after] })
+    }
+
+    pub fn elides(&self) -> bool {
+        self.cells.iter().any(|cell| cell.elides)
+    }
+
     /// The operations of this version that mark a cell in one way.
     pub fn marking(&self, cell: &Cell, kind: MarkKind) -> impl Iterator<Item = Op> + use<'v> {
         let view = self.view;
@@ -211,13 +266,7 @@ impl<'v> Strip<'v> {
     }
 
     pub fn shows_then(&self, cell: &Cell, lens: &Lens) -> Shows {
-        let (marks, written) = (self.view.marks(), lens.standing(cell.writer) == Standing::InEffect);
-        let is_kept = || marks.of_kind(cell.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
-        match marks.shows(cell.marks, cell.slot.n, written, |kind, op| lens.acts(kind, op)) {
-            false => Shows::No,
-            true if cell.form == Form::Text || is_kept() => Shows::Yes,
-            true => Shows::IfNeeded,
-        }
+        cell.shows_through(lens)
     }
 
     /// The units in order, but for those that may go on in what the strip leaves out.

@@ -1,8 +1,9 @@
 //! Makes whole words of the letters of some that nobody wrote.
 //!
 //! Each letter goes to the latest word that it has been part of, and that word shows whole. A letter that is left over
-//! belongs only to words that are gone, and goes too.
+//! belongs only to words that are gone, and goes too. But if it is someone's standing work, the last of those words stays.
 
+use super::Repairer;
 use super::lives::{Life, Lives};
 use super::strip::{Shows, Strip, Unit};
 use crate::checkout::{Form, MarkKind, Standing, would_touch};
@@ -45,7 +46,13 @@ struct Tiling<'a> {
 }
 
 /// `now` are the strip's units, of which some are `formed`.
-pub(super) fn repair(strip: &Strip, lives: &Lives, now: &[Unit], formed: &[&Unit]) -> Repair {
+pub(super) fn repair<'a>(
+    repairer: &Repairer,
+    strip: &'a Strip,
+    lives: &'a Lives,
+    now: &'a [Unit],
+    formed: &[&Unit],
+) -> Repair {
     let shows: Vec<Shows> = strip.cells.iter().map(|cell| cell.shows).collect();
     let is_firm = |index: usize| shows[index] == Shows::Yes && strip.cells[index].form == Form::Text;
     let owners = (0..shows.len()).map(|index| if is_firm(index) { Owner::Fixed } else { Owner::Nobody }).collect();
@@ -76,9 +83,24 @@ pub(super) fn repair(strip: &Strip, lives: &Lives, now: &[Unit], formed: &[&Unit
             tiling.loosen(word.cells().iter().copied());
         }
     }
-    // Marks cannot bring its halves together, and hiding them would lose it.
+    // Marks cannot bring its halves together. They go back to the words that they were in, or else stay as they are.
     while let Some(word) = tiling.best(|word| tiling.is_split(word)) {
-        word.cells().iter().for_each(|&index| tiling.owners[index] = Owner::Fixed);
+        let home = |tiling: &Tiling<'a>, index: usize| match tiling.owners[index] {
+            Owner::Found(other) => Some(other),
+            _ => tiling.last_home(index, |op| repairer.turned.holds(op)),
+        };
+        let [homed, homeless] = [true, false]
+            .map(|has| Vec::from_iter(word.cells().iter().copied().filter(|&it| home(&tiling, it).is_some() == has)));
+        if homed.is_empty() || !homeless.iter().all(|&index| repairer.is_turned(&strip.cells[index])) {
+            word.cells().iter().for_each(|&index| tiling.owners[index] = Owner::Fixed);
+            continue;
+        }
+        for index in homed {
+            home(&tiling, index).into_iter().for_each(|word| tiling.choose(word));
+        }
+    }
+    for index in (0..strip.cells.len()).filter(|&index| repairer.must_stay(strip, index)) {
+        tiling.last_home(index, |_| false).into_iter().for_each(|word| tiling.choose(word));
     }
     tiling.finish(formed)
 }
@@ -125,6 +147,24 @@ impl<'a> Tiling<'a> {
                 && self.is_free(word)
         };
         self.words().filter(is_such).map(|(word, _)| word).max_by_key(|word| word.cells().len())
+    }
+
+    /// The latest word of a letter that is left over, among those from which only deletions that `yield` have taken any.
+    fn last_home(&self, letter: usize, yields: impl Fn(Op) -> bool) -> Option<&'a Unit> {
+        let (strip, view) = (self.strip, self.strip.view);
+        (self.owners[letter] == Owner::Loose).then_some(())?;
+        let is_deleted = |&index: &usize| {
+            let mut deleters = strip.marking(&strip.cells[index], MarkKind::Delete);
+            !self.is_there(index) && deleters.any(|op| view.acts(MarkKind::Delete, op) && !yields(op))
+        };
+        let is_home = |(word, life): &(&Unit, &Life)| {
+            word.cells().contains(&letter)
+                && life.is_written(view)
+                && !word.cells().iter().any(is_deleted)
+                && self.is_free(word)
+        };
+        let written_at = |word: &&Unit| word.cells().iter().map(|&it| view.history.clock(strip.cells[it].writer)).max();
+        self.words().filter(is_home).map(|(word, _)| word).max_by_key(written_at)
     }
 
     /// A word that lacks letters shows only if its writer is in effect, and nobody has taken those out since.

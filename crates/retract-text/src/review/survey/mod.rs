@@ -24,6 +24,8 @@ use crate::{Error, Passage};
 /// How much of the present text is read on each side of a passage: enough for a word, or for others' corrections.
 const WORD_MARGIN: u32 = 48;
 const CORRECTION_MARGIN: u32 = 600;
+/// So many sentences that have lost their ends are read as they were written.
+const MOST_LOST_STOPS: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct Traced {
@@ -283,8 +285,14 @@ impl<'v> Survey<'v> {
                 .map(|when| window.read(cells, &scene.lens(when)));
         let is_theirs = |cell: usize| !base.has(cell) && self.is_later(passage, window.cells[cell].writer);
         let (own, mut spared) = (LazyCell::new(|| own_sentences(&base, &passage.core)), Vec::<Cells>::new());
-        // A sentence is theirs also if the run has since changed words in it, and if a correction holds those.
-        for text in [&with, &without] {
+        // A sentence is theirs also if the run has since changed words in it, and if a correction holds those. So is what
+        // is left of one that they once finished.
+        let is_stop = |&cell: &usize| matches!(window.cells[cell].char, '.' | '!' | '?') && is_theirs(cell);
+        let lost_stops = cells.clone().filter(|&cell| !with.has(cell) && !without.has(cell)).filter(is_stop);
+        let finished = lost_stops.map(|cell| window.cells[cell].writer).filter(|&op| self.is_rival(passage, op));
+        let finished = finished.take(MOST_LOST_STOPS).map(|op| scene.lens(When::After(Edits::from_elem(op, 1))));
+        let earlier = Vec::from_iter(finished.map(|lens| window.read(cells, &lens)));
+        for text in [&with, &without].into_iter().chain(&earlier) {
             let cell = |at: usize| text.cells[at] as usize;
             let is_their_blank = |&at: &usize| text.chars[at].is_whitespace() && is_theirs(cell(at));
             // It is still theirs if someone has put a word in small letters at its start.
@@ -332,9 +340,8 @@ impl<'v> Survey<'v> {
             let with_tails = |Range { start, end }| {
                 [start].into_iter().chain((start + 1..end).filter(follows_stop)).map(move |start| start..end)
             };
-            for Range { start, end } in
-                text.sentences().chain(capitals.sentences()).flat_map(with_tails).filter(is_spared)
-            {
+            let sentences = text.sentences().chain(capitals.sentences()).flat_map(with_tails);
+            for Range { start, end } in sentences.chain(text.lines()).filter(is_spared) {
                 let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
                 let end = (end..text.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
                 spared.push(text.cells_of(&(start..end)));

@@ -1,0 +1,280 @@
+//! The last step of each choice and settlement, which leaves only words that someone wrote.
+//!
+//! A rewrite is made of several versions, and any of them may have caught a colleague in the middle of a word. So each new
+//! word of its result is looked up among those that have stood at its place. One that has not is parted into such words, or
+//! made whole. What is then left over of the letters that would come back stays away.
+
+use std::ops::Range;
+
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
+use rustc_hash::FxHashMap;
+
+use super::lens::{Edits, Lens, When};
+use super::meter::affords;
+use super::repairs::{Written, written_at};
+use super::rewrite::Rewrite;
+use super::survey::{Survey, Traced};
+use super::window::{Cells, Reading, Window};
+use crate::checkout::would_touch;
+use crate::local::Slot;
+
+/// So much of the present text is read on each side, which holds the rest of a word.
+const CONTEXT: u32 = LONGEST_WORD as u32;
+/// A longer row of letters is no word.
+const LONGEST_WORD: usize = 64;
+/// Mending one word can uncover another. After so many rounds the rewrite is withheld.
+const MOST_ROUNDS: usize = 4;
+
+/// What mending may do.
+pub(super) struct Leeway<'a> {
+    /// What the rewrite is made on. A cell is left alone only if it shows as wanted through all of these.
+    pub lenses: &'a [&'a Lens<'a>],
+    /// The cells whose words it answers for, and those that it may change.
+    pub own: Cells,
+    pub within: Cells,
+    /// Whether a letter must show if any word can have it.
+    pub is_due: &'a dyn Fn(usize) -> bool,
+    /// Whether it was typed after the preview, or someone has chosen to leave it. Such letters stay as they are.
+    pub is_left: &'a dyn Fn(usize) -> bool,
+    /// Whether one may be shown to make a word whole.
+    pub may_show: &'a dyn Fn(usize) -> bool,
+}
+
+impl Survey<'_> {
+    /// The same rewrite with whole words, whose result is read over some cells. It says if it still `forms_word`.
+    pub fn with_whole_words(&self, passage: &Traced, mut rewrite: Rewrite, cells: &Cells, leeway: &Leeway) -> Rewrite {
+        let window = self.window(passage);
+        let context = window.around(&leeway.own, CONTEXT, &window.all());
+        let now = window.read(&context, &self.scene.lens(When::Now));
+        let mut is_mended = false;
+        for round in 0..=MOST_ROUNDS {
+            let trial = rewrite.over(window, &context, leeway.lenses[0]);
+            let is_own = |chars: &Range<usize>| {
+                let [before, after] = [chars.start.wrapping_sub(1), chars.end].map(|at| trial.result.cells.get(at));
+                before.is_none_or(|&it| (it as usize) < leeway.own.end)
+                    && after.is_none_or(|&it| leeway.own.start <= it as usize)
+            };
+            let words = trial.words().into_iter().filter(is_own).map(|chars| &trial.result.cells[chars]);
+            let is_new = |word: &&[u32]| {
+                !has_word(&now, &trial.result, word)
+                    && rewrite.anew_at(word[0] as usize).is_none()
+                    && !word.iter().all(|&cell| (leeway.is_left)(cell as usize))
+            };
+            let formed = Vec::from_iter(words.filter(is_new).filter_map(|it| Some((it, self.rivals_of(window, it)?))));
+            rewrite.forms_word = !formed.is_empty();
+            if formed.is_empty() || round == MOST_ROUNDS {
+                let seams = trial.seams().filter(|&at| is_own(&(at - 1..at + 1)));
+                for pair in seams.map(|at| [at - 1, at].map(|at| trial.result.cells[at])) {
+                    if !now.has_pair(&pair) && !self.have_touched(window, pair) {
+                        is_mended = true;
+                        rewrite.part(window, pair);
+                    }
+                }
+                break;
+            }
+            is_mended = true;
+            for (word, written) in formed {
+                Mender { window, leeway, now: &now, trial: &trial.result, rewrite: &mut rewrite }.mend(word, written);
+            }
+        }
+        if is_mended {
+            rewrite.result = rewrite.over(window, cells, leeway.lenses[0]).result;
+        }
+        rewrite
+    }
+
+    /// Whether a rewrite of another arrangement of the text joins letters from two places, among some cells.
+    pub fn forms_word_in(&self, window: &Window, rewrite: &Rewrite, cells: &Cells) -> bool {
+        let (view, Rewrite { result, .. }) = (self.scene.view, rewrite);
+        let is_apart = |pair: &[u32]| {
+            let [left, right] = [pair[0], pair[1]].map(|cell| window.cells[cell as usize].slot);
+            let [end, start] = [view.point_after(left), view.point_before(right)].map(|it| view.offset_of(it));
+            end != start
+                && !view.history.is_row(left, right)
+                && window.moves_in(&(pair[0] as usize..pair[1] as usize + 1)).next().is_some()
+        };
+        let Range { start, end } = result.chars_in(cells);
+        let joined = (start..=end).filter(|&at| rewrite.touches_at(at));
+        joined
+            .map(|at| &result.cells[at - 1..=at])
+            .any(|pair| is_apart(pair) && !self.have_touched(window, [pair[0], pair[1]]))
+    }
+
+    /// Whether someone has left two characters side by side, in a word or not. In doubt they have, unless a move parts them.
+    fn have_touched(&self, window: &Window, pair: [u32; 2]) -> bool {
+        let [left, right] = pair.map(|cell| &window.cells[cell as usize]);
+        let (pair, is_near) =
+            ([left.slot, right.slot], window.moves_in(&(pair[0] as usize..pair[1] as usize + 1)).next().is_none());
+        (left.writer == right.writer && left.slot.n + 1 == right.slot.n)
+            || written_at(&self.scene.past, left.slot, right.slot).map_or(is_near, |Written { words, seams }| {
+                seams.contains(&pair) || words.iter().any(|word| word.windows(2).any(|it| it == pair))
+            })
+    }
+
+    /// `None` if someone wrote a word. Otherwise those that have stood at its place instead, by their cells, oldest first.
+    fn rivals_of(&self, window: &Window, word: &[u32]) -> Option<Vec<Vec<usize>>> {
+        let slots = Vec::from_iter(word.iter().map(|&cell| window.cells[cell as usize].slot));
+        let own = word[0] as usize..word[word.len() - 1] as usize + 1;
+        if word.len() > LONGEST_WORD
+            || !affords(word.len())
+            || self.is_in_a_row(&slots)
+            || self.is_of_one_splice(window, word, &own)
+        {
+            return None;
+        }
+        let written = written_at(&self.scene.past, slots[0], slots[slots.len() - 1])?.words;
+        (!written.contains(&slots)).then_some(())?;
+        let near = window.around(&own, CONTEXT, &window.all());
+        let cells = FxHashMap::from_iter(near.map(|cell| (window.cells[cell].slot, cell)));
+        Some(written.iter().filter_map(|word| word.iter().map(|slot| cells.get(slot).copied()).collect()).collect())
+    }
+
+    /// Whether some slots are a whole word in the middle of text that was written in a row, as nearly all are.
+    fn is_in_a_row(&self, slots: &[Slot]) -> bool {
+        let (history, first, last) = (self.scene.view.history, slots[0], slots[slots.len() - 1]);
+        let next = |slot: &Slot| {
+            let next = Slot { n: slot.n + 1, ..*slot };
+            (history.chain(slot.chain).numbers::<false>().contains(&next.n) && history.is_row(*slot, next))
+                .then_some(next)
+        };
+        let before = std::iter::successors(history.row_before(first), |&slot| history.row_before(slot));
+        let mut before = Vec::from_iter(before.take(VALUE_CONTEXT).map(|slot| history.char(slot)));
+        before.reverse();
+        let after = std::iter::successors(next(&last), next).take(VALUE_CONTEXT).map(|slot| history.char(slot));
+        let (start, end) = (before.len(), before.len() + slots.len());
+        let text = Vec::from_iter(before.into_iter().chain(slots.iter().map(|&it| history.char(it))).chain(after));
+        slots.windows(2).all(|pair| history.is_row(pair[0], pair[1]))
+            && [&text[..start], &text[end..]]
+                .iter()
+                .all(|side| side.len() == VALUE_CONTEXT || side.iter().any(|c| c.is_whitespace()))
+            && [start, end].into_iter().all(|at| !joins(&text[..at], &text[at..]))
+    }
+
+    /// Whether one edit wrote all of a word, and left it so.
+    fn is_of_one_splice(&self, window: &Window, word: &[u32], own: &Cells) -> bool {
+        let (history, writer) = (self.scene.view.history, window.cells[own.start].writer);
+        let context = window.around(own, VALUE_CONTEXT as u32, &window.all());
+        word.iter().all(|&cell| window.cells[cell as usize].writer == writer)
+            && history.written(writer.into()).len() > 1
+            && !history.is_aside(writer)
+            && window.read(&context, &self.scene.lens(When::After(Edits::from_elem(writer, 1)))).has_value(word)
+    }
+}
+
+impl Rewrite {
+    fn touches_at(&self, at: usize) -> bool {
+        self.result.touches_at(at) && !self.is_spaced(at - 1)
+    }
+
+    /// The places in its result at which two words touch, as in `2(a)`.
+    fn seams(&self) -> impl Iterator<Item = usize> {
+        let chars = &self.result.chars;
+        (1..chars.len()).filter(|&at| self.touches_at(at) && !joins(&chars[..at], &chars[at..]))
+    }
+
+    fn part(&mut self, window: &Window, pair: [u32; 2]) {
+        insert(if window.takes_space(pair) { &mut self.spaces } else { &mut self.firm }, pair[0] as usize);
+    }
+
+    /// The values of its result, and the signs that belong in one and stand alone.
+    fn words(&self) -> Vec<Range<usize>> {
+        let (chars, mut all) = (&self.result.chars, self.values());
+        // In a script without spaces, each letter is a word.
+        all.retain(|it| it.len() > 1 || would_touch(chars[it.start], chars[it.start]));
+        let is_alone = |&at: &usize| all.get(all.partition_point(|it| it.end <= at)).is_none_or(|it| at < it.start);
+        let signs = Vec::from_iter((0..chars.len()).filter(|&at| "-%$€£".contains(chars[at])).filter(is_alone));
+        all.extend(signs.into_iter().map(|at| at..at + 1));
+        all
+    }
+}
+
+struct Mender<'a> {
+    window: &'a Window,
+    leeway: &'a Leeway<'a>,
+    now: &'a Reading,
+    /// How the rewrite read before this round.
+    trial: &'a Reading,
+    rewrite: &'a mut Rewrite,
+}
+
+impl Mender<'_> {
+    /// Gives the letters of a formed word to some that are `written`, or that show now.
+    fn mend(&mut self, formed: &[u32], mut written: Vec<Vec<usize>>) {
+        let Self { window, leeway, now, trial, .. } = *self;
+        let mut loose = Vec::from_iter(formed.iter().map(|&cell| cell as usize));
+        loose.retain(|&cell| self.rewrite.anew_at(cell).is_none());
+        written.extend(now.values().map(|chars| now.cells[chars].iter().map(|&cell| cell as usize).collect()));
+        written.retain(|word| {
+            let is_in_the_way = |cell: usize| {
+                let own = &window.cells[cell];
+                trial.has(cell)
+                    && !own.soft
+                    && !word.contains(&cell)
+                    && ((leeway.is_due)(cell) || !loose.contains(&cell))
+            };
+            word.iter().all(|&cell| trial.has(cell) || (leeway.within.contains(&cell) && (leeway.may_show)(cell)))
+                && !(word[0]..word[word.len() - 1]).any(is_in_the_way)
+        });
+        let mut chosen = Vec::<Vec<usize>>::new();
+        loop {
+            let rank = |word: &&Vec<usize>| {
+                let taken = || word.iter().filter(|cell| loose.contains(cell));
+                let missing = word.iter().filter(|&&cell| !trial.has(cell));
+                let due = taken().filter(|&&cell| (leeway.is_due)(cell)).count();
+                (due, taken().count(), missing.clone().count() == 0, missing.clone().all(|&cell| (leeway.is_due)(cell)))
+            };
+            let is_free = |word: &&Vec<usize>| {
+                word.iter().any(|cell| loose.contains(cell))
+                    && chosen.iter().all(|other| other[other.len() - 1] < word[0] || word[word.len() - 1] < other[0])
+            };
+            let Some(word) = written.iter().filter(is_free).max_by_key(rank) else { break };
+            loose.retain(|cell| !word.contains(cell));
+            chosen.push(word.clone());
+        }
+        let is_spare = |&cell: &usize| !(leeway.is_due)(cell) || !is_letter(window.cells[cell].char);
+        loose.into_iter().filter(is_spare).for_each(|cell| self.set(cell, false));
+        chosen.sort_unstable();
+        for word in &chosen {
+            let inside = word[0]..word[word.len() - 1];
+            word.iter().for_each(|&cell| self.set(cell, true));
+            let is_gap = |cell: &usize| window.cells[*cell].soft && !word.contains(cell);
+            let is_parted =
+                inside.clone().any(|cell| is_gap(&cell) && trial.has(cell)) || word.iter().any(|&it| !trial.has(it));
+            inside.clone().filter(|cell| is_parted && is_gap(cell)).for_each(|cell| self.set(cell, false));
+            self.rewrite.spaces.retain(|cell| !inside.contains(cell));
+            self.rewrite.firm.retain(|cell| !inside.contains(cell));
+        }
+        for pair in chosen.windows(2) {
+            self.rewrite.part(window, [pair[0][pair[0].len() - 1] as u32, pair[1][0] as u32]);
+        }
+    }
+
+    fn set(&mut self, cell: usize, shows: bool) {
+        if !self.leeway.within.contains(&cell) {
+            return;
+        }
+        let Rewrite { hides, shows: shown, blanks, anew, .. } = &mut *self.rewrite;
+        anew.retain(|it| it.0 != cell);
+        [&mut *hides, &mut *shown, blanks].into_iter().for_each(|all| all.retain(|&it| it != cell));
+        if self.leeway.lenses.iter().any(|lens| lens.shows(&self.window.cells[cell]) != shows) {
+            insert(if shows { shown } else { hides }, cell);
+        }
+    }
+}
+
+/// Whether a word of a `result` shows `now`, and not just as the part of one that touches other characters.
+fn has_word(now: &Reading, result: &Reading, word: &[u32]) -> bool {
+    let touching = |reading: &Reading| {
+        let Range { start, end } = reading.chars_in(&(word[0] as usize..word[word.len() - 1] as usize + 1));
+        [(start, start.wrapping_sub(1)), (end, end)].map(|(at, other)| {
+            (reading.touches_at(at) || reading.chars.get(other) == Some(&'-')).then(|| reading.cells[other])
+        })
+    };
+    now.has_value(word) && touching(now).into_iter().zip(touching(result)).all(|(old, new)| old.is_none() || old == new)
+}
+
+fn insert(sorted: &mut Vec<usize>, cell: usize) {
+    if let Err(at) = sorted.binary_search(&cell) {
+        sorted.insert(at, cell);
+    }
+}
