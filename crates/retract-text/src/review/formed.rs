@@ -12,12 +12,12 @@ use rustc_hash::FxHashSet;
 use super::check::{Mark, ends_of_runs, has_sentence, witnesses};
 use super::lens::{Edits, Lens, Past, When};
 use super::meter::{affords, is_spent, spend};
+use super::typists::Typists;
 use super::window::{Cell, Cells, MOST_CELLS, Reading, Window};
 use crate::Why;
 use crate::change::Role;
 use crate::checkout::{Fragment, MarkKind, OpSet, Standing};
 use crate::local::{Op, Slots};
-use crate::rules::key_before;
 
 /// A token is read with this much text around it, and again with a sentence's if that does not clear it.
 pub(super) const CONTEXT: u32 = 24;
@@ -28,10 +28,6 @@ const PARTING: u32 = 2;
 const MOST_BURSTS: usize = 16;
 /// Of the edits that forked runs made at a word, this many of the latest can end a burst.
 const MOST_NEWS: usize = 64;
-
-/// A row of keys is followed for so many, each at this cost.
-const MOST_KEYS: usize = 128;
-const KEY_STEPS: usize = 8;
 
 /// Of a long hidden text, only this many characters at each end can bear on a word beside it.
 const HIDDEN_ENDS: u32 = 2 * SENTENCE_CONTEXT;
@@ -270,8 +266,9 @@ impl<'a> Trial<'a> {
                 && close.iter().any(is_new)
                 && stands(keys[keys[1..].partition_point(|&key| stands(key, true))], false)
         };
+        let typists = Typists::new(self.past, &self.window, &own, &context);
         let outlasts_others = |last: Op| {
-            let keys = self.rest_of_words(last, &own, &context);
+            let keys = typists.finishing(last);
             keys.len() == 1 || {
                 let lens = Lens::new(self.past, When::After(keys));
                 self.is_in(unit, &self.window.read_as_arranged(&context, &lens), true)
@@ -281,75 +278,10 @@ impl<'a> Trial<'a> {
             stands(keys[0], true)
                 && !stands(keys[keys.len() - 1], false)
                 && !has_arrived(keys)
-                && !self.runs_into(keys[0], &own, || close.clone())
+                && !typists.runs_into(keys[0], || close.clone())
                 && outlasts_others(keys[0])
         };
         bursts.iter().take_while(|_| !is_spent()).any(wrote)
-    }
-
-    /// An edit, and the keys with which colleagues finished the words that they were typing or erasing when it was made.
-    /// What it made of half a word, nobody wrote.
-    fn rest_of_words(&self, edit: Op, word: &Cells, context: &Cells) -> Edits {
-        let (view, history) = (self.past.view, self.past.view.history);
-        let is_later = |op: Op| {
-            history.chain(op.chain).run != history.chain(edit.chain).run
-                && history.chain(op.chain).edits_text
-                && !self.past.includes(edit, op)
-        };
-        // Each key, and whether it typed a blank. One that erases a blank begins on another word.
-        let (mut keys, context) = (Vec::new(), &self.window.around(word, VALUE_CONTEXT as u32, context));
-        for cell in self.window.cells[context.clone()].iter().filter(|cell| !cell.soft) {
-            let erasers = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
-            keys.extend(erasers.filter(|_| !cell.char.is_whitespace()).map(|op| (op, false)));
-            keys.push((cell.writer, cell.char.is_whitespace()));
-        }
-        keys.retain(|&(op, _)| is_later(op) && !history.is_aside(op));
-        keys.sort_by(|a, b| history.by_age(&a.0, &b.0));
-        let (mut ends, mut open) = (Edits::from_elem(edit, 1), Vec::new());
-        for (key, is_blank) in keys.into_iter().take(MOST_KEYS) {
-            let goes_on = |before: &Op| open.contains(before) || self.past.saw(edit, *before);
-            let is_row = |&before: &Op| affords(KEY_STEPS) && self.are_in_a_row(before, key, context);
-            let Some(before) = self.edit_before(key).filter(goes_on).filter(is_row) else { continue };
-            ends.retain(|it| *it != before);
-            ends.push(key);
-            open.extend((!is_blank).then_some(key));
-        }
-        ends
-    }
-
-    fn edit_before(&self, edit: Op) -> Option<Op> {
-        let history = self.past.view.history;
-        history.prev(edit).map(|op| Op { seq: history.whole_edits(op.into()).start, ..op })
-    }
-
-    /// Two backspaces in the `context` are, also if others' letters have since parted what they erased.
-    fn are_in_a_row(&self, before: Op, key: Op, context: &Cells) -> bool {
-        let view = self.past.view;
-        let erases_one = |key: Op| {
-            let is_its =
-                |cell: &&Cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| op == key);
-            affords(context.len()) && self.window.cells[context.clone()].iter().filter(is_its).count() == 1
-        };
-        key_before(view, key).is_some() || (erases_one(key) && erases_one(before))
-    }
-
-    /// Whether a row of keys raced a colleague's letter in a `word`, or its blank raced their work beside that. Its typist
-    /// went on without reading what they made.
-    fn runs_into(&self, last: Op, word: &Cells, beside: impl Fn() -> Vec<Op>) -> bool {
-        let (view, history) = (self.past.view, self.past.view.history);
-        let shown = self.window.cells[word.clone()].iter().filter(|cell| cell.visible && !cell.soft);
-        let is_others = |op: &Op| history.chain(op.chain).run != history.chain(last.chain).run;
-        let others = Vec::from_iter(shown.map(|cell| cell.writer).filter(is_others));
-        let types_blank = |key: Op| {
-            history.written(key.into()).each().next_back().is_some_and(|slot| history.char(slot).is_whitespace())
-        };
-        let raced = |key: Op, op: Op| !self.past.includes(key, op) && !self.past.includes(op, key);
-        // Hidden text may lie between a word and the blank that was typed before it.
-        let blank = self.window.cells[..word.start].iter().rfind(|cell| cell.visible).map(|cell| cell.writer);
-        let before = |key: Op| key_before(view, key).or(blank.filter(|&it| self.edit_before(key) == Some(it)));
-        let row = std::iter::successors(Some(last), |&key| (!types_blank(key)).then(|| before(key))?);
-        let mut row = row.take(MOST_KEYS).take_while(|_| !others.is_empty() && affords(KEY_STEPS));
-        row.any(|key| if types_blank(key) { beside() } else { others.clone() }.iter().any(|&op| raced(key, op)))
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may

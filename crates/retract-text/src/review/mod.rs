@@ -43,6 +43,7 @@ mod sparing;
 mod spots;
 mod survey;
 mod ties;
+mod typists;
 mod unauthorized;
 mod whole_words;
 mod window;

@@ -299,6 +299,7 @@ impl<'a> Gap<'a> {
             let (history, writer) = (self.sight.view.history, self.sight.view.history.writer(left.slot));
             (is_letter(left.char) && !is_ending)
                 || (history.written(writer.into()).last() == left.slot && self.sight.is_last_edit(writer))
+                || self.cells.get(place).is_some_and(|next| self.is_fresh_slip(left, next))
         };
         // Whoever sends several characters at once has most likely finished the word that gets an ending.
         let history = self.sight.view.history;
@@ -308,6 +309,14 @@ impl<'a> Gap<'a> {
             Some(_) => Origins { lean: 1, replaces: is_ending, ..origins },
             None => chosen,
         }
+    }
+
+    /// Whether the writer of `left` typed `next` after it, and has just erased that again.
+    fn is_fresh_slip(&self, left: &Cell, next: &Cell) -> bool {
+        let (sight, run) = (self.sight, self.sight.run_of(left.slot.chain));
+        let mut erasers = sight.markers(next.marks, next.slot.n, MarkKind::Delete);
+        sight.run_of(next.slot.chain) == run
+            && erasers.any(|op| sight.run_of(op.chain) == run && sight.is_last_edit(op))
     }
 
     /// What this run itself replaced by the words after the gap counts too.

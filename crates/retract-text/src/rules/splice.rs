@@ -177,5 +177,8 @@ fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {
             late_turns::leave_absent_sections(draft, at + 1);
         }
     });
-    key.into_iter().for_each(|(edit, caret)| rows::note_doubled_space(draft, edit, caret));
+    if let Some((edit, caret)) = key {
+        super::steady::share_pin(draft, caret);
+        rows::note_doubled_space(draft, edit, caret);
+    }
 }

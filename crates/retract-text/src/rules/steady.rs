@@ -36,6 +36,20 @@ pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
     }
 }
 
+/// Pins a soft space that shows after a blank at the `caret` only by a colleague's pin. Their next letter ends that pin, and
+/// may race this key.
+pub(super) fn share_pin(draft: &mut Draft, caret: u32) {
+    let (sight, mut claim) = (draft.sight(), Claim::new(Aside::Pin));
+    let soft = sight.shown_from(caret, true).next().filter(|(.., stretch)| stretch.form != Form::Text);
+    let Some((_, slot, stretch)) = soft else { return };
+    let follows_blank =
+        sight.shown_from(caret, false).next().is_some_and(|(c, slot, _)| c == ' ' && sight.is_own(slot.chain));
+    if follows_blank && sight.own_claims(stretch.marks).next().is_none() {
+        claim.keep(sight, slot);
+        draft.claim([claim]);
+    }
+}
+
 /// Whether one soft space can take the place of another. If that were kept, it would still show once the words have a blank
 /// between them again. But what this run has just erased must stay on the caret's side, where its replacement goes.
 fn may_swap(sight: Sight, gap: &SoftGap) -> bool {
