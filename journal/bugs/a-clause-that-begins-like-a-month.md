@@ -5,4 +5,4 @@
 - **Cause:** only a list that went on below could save a number, and a month that is also a first name was never a date.
 - **Fix:** lines that look like dates are judged as a row. A title keeps its number if it carries on the list above, or stands alone in a list of ones. A name is a date beside other dates.
 - **Tests:** `a_date_is_no_clause`, `clause_titled_like_a_month_joins_the_one_above.py`, `report_dates_before_a_noun_are_renumbered.py`
-- **Left:** a list that is only `1. January`, `2. February`, `3. March` has no clauses.
+- **Left:** a list whose items are only `1. January`, `2. February` and so on, with no other word, has no clauses.

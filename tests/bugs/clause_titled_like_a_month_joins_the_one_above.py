@@ -5,7 +5,7 @@ list of ones goes out as 1, 2, 1, 1. With the argument `control` the clause has 
 import sys
 
 from _peers import ok, token, verdict
-from _word import ADA, P, Doc, lines
+from _word import Doc, P, lines
 
 TITLE = "Step-in Rights" if sys.argv[1:] else "March-in Rights"
 TEXT = f"1. Licence. The University grants a licence.\n\n2. Royalties. The Licensee pays 3%.\n\n3. {TITLE}. The Government keeps them for 5 years.\n"

@@ -320,6 +320,8 @@ fn a_date_is_no_clause() {
         "1. Fees.\n{|2. New.\n}{2|3}. March Payment.\n{3|4}. May end it.\n{4|5}. August Meier GmbH.\n",
         "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{3|4}. March-in Rights.\n",
         "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{3|4}. December invoices are due.\n{4|5}. SEP Licensing\n",
+        "1. Fees.\n{|2. New.\n}{2|3}. Term.\n{3|4}. December 2030 Accounts\n",
+        "1. January Delivery.\n{|2. New.\n}{2|3}. June Delivery.\n{3|4}. December Delivery.\n",
         "1. Sache.\n\n{|2. New.\n\n}{2|3}. Recht.\n\n3. März\n",
     ] {
         let [before, after] = sides(marked);

@@ -50,16 +50,17 @@ fn look(marker: &Marker) -> Look {
         return Look::Number;
     }
     let (month, rest) = first_word(marker.rest);
-    let (month, next) = (title_key(month), first_word(rest).0);
+    let (month, (next, after)) = (title_key(month), first_word(rest));
+    let goes_on = |text: &str| text.trim_start().starts_with(char::is_alphabetic);
     let is_compound = rest.strip_prefix('-').is_some_and(|rest| rest.starts_with(char::is_lowercase));
     match month.parse::<u32>() {
         Ok(..=12) if rest.starts_with('.') && is_year(next) => Look::Date,
         Ok(_) => Look::Number,
         _ if month == "may" && next.starts_with(char::is_alphabetic) => Look::Number,
         _ if is_compound || (month != "may" && !KNOWN.contains(&month[..])) => Look::Number,
-        _ if is_year(next) => Look::Date,
+        _ if is_year(next) && !goes_on(after) => Look::Date,
         _ if FIRST_NAMES.contains(&&month[..]) && rest.trim_start().starts_with(char::is_uppercase) => Look::Name,
-        _ if rest.trim_start().starts_with(char::is_alphabetic) => Look::Title,
+        _ if is_year(next) || goes_on(rest) => Look::Title,
         _ => Look::Month,
     }
 }
@@ -110,6 +111,9 @@ fn dates_in<'a>(mut row: &'a [Entry], above: &[Entry], below: &[Entry]) -> &'a [
         && (next == Some(one.place + 1) && last != Some(one.place))
     {
         (row, next) = (rest, Some(one.place));
+    }
+    if matches!(row, [Entry { place: 1, .. }, Entry { place: 2, .. }, ..]) {
+        last = last.or(Some(0));
     }
     while let [one, rest @ ..] = row
         && (one.look <= Look::Title && last == Some(one.place - 1) && next != Some(one.place))
