@@ -5,10 +5,12 @@ import { encodeQuery } from "./api/client";
 
 export type Route = Partial<Record<"token" | "page" | "doc" | "run" | "author" | "since" | "sweep", string>>;
 
-function read(): Route {
+export function routeIn(hash: string): Route {
   // A token may hold "+", which is not a space here.
-  return Object.fromEntries(new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")));
+  return Object.fromEntries(new URLSearchParams(hash.slice(1).replaceAll("+", "%2B")));
 }
+
+const read = () => routeIn(location.hash);
 
 export const route = signal(read());
 addEventListener("hashchange", () => (route.value = read()));

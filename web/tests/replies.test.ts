@@ -38,3 +38,14 @@ test("clients-r6: a second reply is brought back only as it was shown for its se
   await ana.button("Bring it back").click();
   await world.agreeOn(text.replace("900", "700").replace("30", "90"), doc, [ana, ben]);
 });
+
+test("a passage that the other side has changed says so, and does not name whoever brought their file in", async () => {
+  const { ana, ben, doc } = await openWord(world);
+  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Lengthen", [["30", "60"]]);
+  await ana.shows("60 days", ".cm-content");
+  const docx = withBody(await sentTo(ana, "Tern"), (xml) => xml.replace(/(?<=>[^<]*)60/, "90")).toString("base64");
+  await world.cluster.author("Ana").client.write(`/docs/${doc}/imports`, { docx, from: "Tern" });
+  await ben.page.goto(`${ben.page.url()}&run=${run}`);
+  await ben.shows("the other side's “90”", ".panel-body");
+  expect(await ben.page.locator(".panel-body").innerText()).not.toContain("Ana");
+});

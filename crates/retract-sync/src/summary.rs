@@ -29,7 +29,7 @@ pub mod attribute {
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
     /// Of a run that came in a Word file: whose the file says it is.
-    pub const OUTSIDE: &str = "outside";
+    pub const OUTSIDE: &str = retract_text::OUTSIDE;
 }
 
 pub const MIN_REPLICAS: usize = 3;

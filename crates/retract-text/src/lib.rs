@@ -88,7 +88,7 @@ pub use edges::Edges;
 pub use error::Error;
 pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
-pub use outside::{Attached, Marked};
+pub use outside::{Attached, Marked, OUTSIDE};
 pub use pool::{Errand, Spare};
 pub use requests::*;
 pub use restore::Restore;

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::change::{Role, attachment_in};
 use crate::checkout::View;
 use crate::history::History;
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::rules::write_with_claims_alone;
 use crate::{Change, Document, Edit, Error, Key, RunId, Signature, Size, Splice, Step, Unit, Version, Written};
@@ -36,7 +36,18 @@ impl Attached {
     }
 }
 
+/// The attribute of a run that came from a file.
+pub const OUTSIDE: &str = "outside";
+
 impl History {
+    pub(crate) fn attribute_of(&self, run: RunIx, name: &str) -> Option<&str> {
+        self.latest_attributes.get(name)?;
+        self.effects(self.opening(run)).iter().find_map(|effect| {
+            let &Effect::Attribute(index) = effect else { return None };
+            self.attributes.get(index as usize).filter(|(own, _)| own == name).map(|(_, value)| &value[..])
+        })
+    }
+
     pub(crate) fn attachment(&self) -> Option<[&[u8]; 2]> {
         attachment_in(self.verbatim_import()?)
     }
@@ -115,12 +126,7 @@ impl Document {
 
     /// What the first change of a run wrote for an attribute.
     pub fn attribute_of(&self, run: RunId, name: &str) -> Option<&str> {
-        let history = &self.history;
-        history.latest_attributes.get(name)?;
-        history.effects(history.opening(history.find_run(run).ok()?)).iter().find_map(|effect| {
-            let &Effect::Attribute(index) = effect else { return None };
-            history.attributes.get(index as usize).filter(|(own, _)| own == name).map(|(_, value)| &value[..])
-        })
+        self.history.attribute_of(self.history.find_run(run).ok()?, name)
     }
 
     /// Writes the edits that are marked in the text at `base`, and gives their changes and the version with them.

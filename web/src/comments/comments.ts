@@ -9,7 +9,7 @@ import type { Commented, CommentList, Thread } from "../api/types";
 import { foundIn, type Lost, lostIn } from "../editor/carry";
 import { mapped } from "../editor/markup/racing";
 import type { Stretch } from "../editor/markup/read";
-import { Marks, markSet } from "../editor/marks";
+import { Marks, markSet, Words } from "../editor/marks";
 import type { LiveDocument } from "../sync/document";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
@@ -212,10 +212,14 @@ export class Comments {
   }
 
   private mark(): void {
-    const marked = this.shown().filter(([, { from, to }]) => from < to);
-    const look = (id: string) =>
-      Decoration.mark({ class: id === this.active.peek() ? "commented active" : "commented" });
-    layer.set(this.view, markSet(marked.map(([id, { from, to }]) => look(id).range(from, to))));
+    const look = ([id, { from, to }]: [string, Place]) => {
+      const state = id === this.active.peek() ? " active" : "";
+      // A thread whose words are gone keeps a pin where they were.
+      return from < to
+        ? Decoration.mark({ class: `commented${state}` }).range(from, to)
+        : Decoration.widget({ widget: new Words("span", `comment-pin${state}`, ""), side: 1 }).range(from);
+    };
+    layer.set(this.view, markSet(this.shown().map(look)));
     this.findNear();
   }
 

@@ -145,6 +145,8 @@ export class Company {
 
   private hear({ welcome, presence, change }: PeerMessage): void {
     if (welcome) this.pointSoon();
+    // Her own last connection, or keys that it has sent, would show as someone else.
+    else if ((presence ?? change)?.author === this.doc.author) return;
     else if (presence) this.arrived(presence);
     else if (change && change.n === undefined) this.wrote(change);
   }

@@ -3,7 +3,7 @@
 import { signal } from "@preact/signals";
 import { type Client, messageOf } from "../api/client";
 import type { DocCreated } from "../api/types";
-import { warn, warnIfUnsaved } from "../ui/notices";
+import { warnIfUnsaved, warnOf } from "../ui/notices";
 
 /** The file that is on its way. */
 export const importing = signal<{ client: Client; name: string } | undefined>(undefined);
@@ -29,7 +29,7 @@ export async function create(client: Client, title: string, file?: File, from?: 
   const created = await client.write<DocCreated>("/docs", { title, from, file: file && (await packed(file)) });
   warnIfUnsaved(created);
   if (created.warnings.length)
-    warn(`“${created.title}”: ${created.warnings.slice(0, MOST_WARNINGS).map(messageOf).join(" ")}`);
+    warnOf(created.id, `“${created.title}”: ${created.warnings.slice(0, MOST_WARNINGS).map(messageOf).join(" ")}`);
   return created.id;
 }
 

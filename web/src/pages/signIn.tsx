@@ -1,4 +1,5 @@
 import { signIn, signInProblem } from "../account";
+import { replace, routeIn } from "../route";
 import { Problem } from "../ui/parts";
 import { useTitle } from "./frame";
 
@@ -7,7 +8,9 @@ export function SignInPage() {
   const submit = (event: Event) => {
     event.preventDefault();
     const pasted = (new FormData(event.target as HTMLFormElement).get("token") as string).trim();
-    void signIn(/[#&]token=([^&]+)/.exec(pasted)?.[1] ?? pasted);
+    const { token = pasted, ...place } = routeIn(/#.*/.exec(pasted)?.[0] ?? "");
+    if (Object.keys(place).length) replace(place);
+    void signIn(token);
   };
   return (
     <main class="centred">

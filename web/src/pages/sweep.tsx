@@ -1,6 +1,6 @@
 // Takes back all that one author did in a stretch of time, in every document.
 
-import { useSignal } from "@preact/signals";
+import { type Signal, useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { type Client, messageOf, path } from "../api/client";
@@ -107,7 +107,8 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
   );
 }
 
-function Confirm({ sweep: { docs, unreachable, preview }, start }: { sweep: Sweep; start: (reason: string) => void }) {
+function Confirm({ sweep, spared, start }: { sweep: Sweep; spared: number; start: (reason: string) => void }) {
+  const { docs, unreachable, preview } = sweep;
   const reason = useSignal("");
   const where = unreachable.length ? ", on the peers that answered" : "";
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time{where}.</p>;
@@ -128,6 +129,7 @@ function Confirm({ sweep: { docs, unreachable, preview }, start }: { sweep: Swee
         )}{" "}
         in {count(docs.length, "document")}
         {lifts > 0 && `, undo ${count(lifts, "revert")} of theirs`}
+        {spared > 0 && `, spare ${count(spared, "accepted change")}`}
         {kept > 0 && `, keep ${count(kept, "place")}`}
       </Act>
     </form>
@@ -139,18 +141,21 @@ function Sparing(props: {
   client: Client;
   docs: SweptDoc[];
   scope: Scope;
+  accepted: Signal<number>;
   busy: boolean;
   preview: (scope: Scope) => void;
 }) {
-  const { client, docs, scope, busy, preview } = props;
-  const accepted = useSignal(0);
+  const { client, docs, scope, accepted, busy, preview } = props;
   useEffect(() => {
     let isWanted = true;
     const body = { ...scope, spare_accepted: false, dry_run: true };
     const add = async () => {
-      for (const { doc } of docs.slice(0, MOST_COUNTED)) {
-        if (!isWanted) return;
+      accepted.value = 0;
+      // A preview that spares lacks the documents in which all is accepted.
+      const all = scope.spare_accepted ? (await client.post<Sweep>("/sweeps", body)).docs : docs;
+      for (const { doc } of all.slice(0, MOST_COUNTED)) {
         const reply = await client.post<RevertReply>(path`/docs/${doc}/reverts`, body);
+        if (!isWanted) return;
         accepted.value += reply.accepted?.length ?? 0;
       }
     };
@@ -269,6 +274,7 @@ export function SweepPage({ account }: { account: Account }) {
   const silence = useSignal("");
   const sweep = useSignal<Sweep | undefined>(undefined);
   const scope = useSignal<Scope | undefined>(undefined);
+  const [isSparing, accepted] = [useSignal(false), useSignal(0)];
   const last = useSignal<Action>("resume");
   useEffect(() => void (last.value = "resume"), [id]);
   const latest = useRef<Promise<Sweep>>(undefined);
@@ -313,7 +319,9 @@ export function SweepPage({ account }: { account: Account }) {
   const preview = (chosen: Scope) =>
     ask(async () => {
       if (chosen.since > (chosen.until ?? Infinity)) throw new Error("“Until” must be later than “Since”.");
-      return client.post("/sweeps", { ...(scope.value = chosen), dry_run: true });
+      isSparing.value = chosen.spare_accepted ?? isSparing.value;
+      scope.value = { ...chosen, spare_accepted: isSparing.value };
+      return client.post("/sweeps", { ...scope.value, dry_run: true });
     });
   const changed = () => (scope.value = sweep.value = undefined);
   const start = (reason: string) =>
@@ -337,14 +345,21 @@ export function SweepPage({ account }: { account: Account }) {
       <Problem text={problem.value || silence.value} />
       {busy.value && last.value === "undo" && <progress aria-label="Undoing" />}
       {shown && !id && scope.value && (shown.docs.length > 0 || scope.value.spare_accepted) && (
-        <Sparing client={client} docs={shown.docs} scope={scope.value} busy={busy.value} preview={preview} />
+        <Sparing
+          client={client}
+          docs={shown.docs}
+          scope={scope.value}
+          accepted={accepted}
+          busy={busy.value}
+          preview={preview}
+        />
       )}
       {!shown && !id && <Earlier me={account.me.author} />}
       {shown &&
         (id ? (
           <Progress sweep={shown} undoing={last.value === "undo"} act={act} />
         ) : (
-          <Confirm sweep={shown} start={start} />
+          <Confirm sweep={shown} spared={isSparing.value ? accepted.value : 0} start={start} />
         ))}
       {!!shown?.unreachable.length && (
         <p class="caution">

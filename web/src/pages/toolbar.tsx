@@ -1,6 +1,7 @@
 // The bar above an open document.
 
 import { openSearchPanel } from "@codemirror/search";
+import { runScopeHandlers } from "@codemirror/view";
 import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
@@ -68,6 +69,31 @@ function Shortcuts({ onClose }: { onClose: () => void }) {
   );
 }
 
+const UNDOING = { "Undo my typing": { key: "z" }, "Redo my typing": { key: "y" } };
+const STYLING = {
+  Bold: { key: "b" },
+  Italic: { key: "i" },
+  Heading: { key: "2", altKey: true },
+  "No heading": { key: "0", altKey: true },
+};
+
+/** What a phone has no keys for. Each presses its shortcut on the page. */
+function Keyless({ space: { doc, view } }: { space: Workspace }) {
+  const press = (keys: KeyboardEventInit) => {
+    view.focus();
+    runScopeHandlers(
+      view,
+      new KeyboardEvent("keydown", { ...keys, [MOD === "⌘" ? "metaKey" : "ctrlKey"]: true }),
+      "editor",
+    );
+  };
+  return Object.entries({ ...UNDOING, ...(doc.isMarkdown && STYLING) }).map(([name, keys]) => (
+    <button key={name} class="narrow-only" onClick={() => press(keys)}>
+      {name}
+    </button>
+  ));
+}
+
 export function Toolbar(props: {
   account: Account;
   space: Workspace;
@@ -127,6 +153,7 @@ export function Toolbar(props: {
         {editable && <button onClick={share}>Share</button>}
       </div>
       <Menu label="More" face={<Icon name="more" />}>
+        {editable && !space.past.value && <Keyless space={space} />}
         <button class="narrow-only" onClick={() => authors.toggle()}>
           {authors.coloured.value ? "Hide authors' colours" : "Colour by author"}
         </button>

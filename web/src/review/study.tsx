@@ -196,7 +196,6 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   }
   const lapsed = review.choices.lapsed.value.size;
   const { changes: taken, kept, check, removes } = effectOf(study, review.choices);
-  const changes = count(taken, "change");
   const [read, unread] = [review.reading.read.value!, review.reading.unread(study)];
   const decided = new Set(study.passages.filter(({ review }) => review !== "open").map(({ id }) => id));
   const open = read.passages.filter(({ id, review }) => review === "open" && !decided.has(id));
@@ -260,7 +259,9 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
         >
           {review.actions.doing.value === run.run
             ? "Taking back…"
-            : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
+            : taken
+              ? `Take back ${count(taken, "change")}${kept ? `, keep ${kept}` : ""}`
+              : "Take back the run, keep the text"}
         </Act>
         {open.length > 0 && !isImport(run) && (
           <Act

@@ -44,7 +44,7 @@ function sayable(tr: Transaction) {
     : { changes: parted, selection: { anchor: caret }, userEvent: tr.annotation(Transaction.userEvent) };
 }
 
-/** Outside a table, and at its ends, Tab leaves the page as ever. */
+/** From a table's last cell Tab goes to the line below. Outside a table it leaves the page as ever. */
 function toCell(step: 1 | -1): StateCommand {
   return ({ state, dispatch }) => {
     const { doc } = state;
@@ -53,8 +53,9 @@ function toCell(step: 1 | -1): StateCommand {
     let { number } = doc.lineAt(state.selection.main.head);
     const own = about(number);
     while (own?.cell && about(number)?.flow === own.flow) number += step;
-    if (!own?.cell || !about(number)?.cell) return false;
-    dispatch(state.update({ selection: { anchor: doc.line(number).to }, scrollIntoView: true, userEvent: "select" }));
+    if (!own?.cell || !about(number)) return false;
+    const anchor = about(number)!.cell || step < 0 ? doc.line(number).to : doc.line(number).from;
+    dispatch(state.update({ selection: { anchor }, scrollIntoView: true, userEvent: "select" }));
     return true;
   };
 }

@@ -47,8 +47,10 @@ impl<'a> Blame<'a> {
 }
 
 impl<'a> View<'a> {
+    /// Who a report says wrote an operation. Whoever brought a file in did not write the changes in it.
     pub(super) fn author(self, op: Op) -> &'a str {
-        &self.history.run_of(op.chain).opening.signature.author
+        let is_outside = self.history.attribute_of(self.history.chain(op.chain).run, crate::OUTSIDE).is_some();
+        if is_outside { "the other side" } else { &self.history.run_of(op.chain).opening.signature.author }
     }
 
     /// The earliest of each author's operations, by author.

@@ -1,0 +1,116 @@
+// Small things that a lawyer meets in a day's work.
+
+import { expect, test } from "vitest";
+import type { Redline } from "../src/api/types";
+import { World } from "./browser";
+import { openWord } from "./docx";
+import { inspect } from "./inspect";
+
+const world = World.forEachTest();
+const TEXT = "Fees\n\nPay in 30 days.\n\nThe term is one year.";
+const create = (text = TEXT) => world.cluster.author("Ines").create("Crane hire agreement", text);
+
+test("a long deletion can be read in full in a comparison", async () => {
+  const long = `${"The Hirer keeps the crane dry. ".repeat(30)}Last words.`;
+  const doc = await create(`Start. ${long} End.`);
+  await world.cluster.author("bot", "agent").rewrite(doc, "Cut", [[` ${long}`, ""]]);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await ana.button("Compare").click();
+  await ana.shows(long, ".changes");
+});
+
+test("a comment stands in the margin at 1280 pixels, and keeps a mark when its value is retyped", async () => {
+  const doc = await create();
+  await world.cluster.author("Ines").client.write(`/docs/${doc}/comments`, { find: "30", text: "Too short?" });
+  const [[ana], ben] = await Promise.all([
+    world.openAfar("Ana", { roundTripMs: 200 }, { doc }),
+    world.open("Ben", 1, { doc }),
+  ]);
+  await ana.page.setViewportSize({ width: 1280, height: 800 });
+  await ana.page.getByText("Too short?").waitFor();
+  await ben.place("30", "select");
+  await ben.type("45");
+  await ana.shows("no longer in the text", ".thread");
+  await ana.page.locator(".comment-pin").waitFor();
+  await inspect(ana, "comment-pin");
+});
+
+test("sparing shows on the sweep's button, and outlasts a new preview", async () => {
+  const doc = await create();
+  const run = await world.cluster.author("bot", "agent").rewrite(doc, "Lengthen", [
+    ["30", "60"],
+    ["one", "two"],
+  ]);
+  const { client } = world.cluster.author("Ben");
+  const { version: previewed, passages } = await client.get<Redline>(`/docs/${doc}/runs/${run}/passages`);
+  await client.write(`/docs/${doc}/runs/${run}/accept`, { previewed, passages: [passages[0]!.id] });
+  const ana = await world.open("Ana", 0, { page: "sweep", author: "bot" });
+  await ana.button("Preview").click();
+  await ana.page.getByRole("checkbox", { name: /^Spare the 1/ }).click();
+  await ana.button(/spare 1 accepted change$/).waitFor();
+  await ana.page.getByLabel("Since").fill("2020-01-01T00:00");
+  await ana.button("Preview").click();
+  await ana.button(/spare 1 accepted change$/).click();
+  await world.agreeOn(TEXT.replace("30", "60"), doc, []);
+});
+
+test("a phone shows the title, and has headings, bold and undo", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.setViewportSize({ width: 360, height: 700 });
+  const choose = (name: string) =>
+    ana
+      .button("More")
+      .click()
+      .then(() => ana.button(name).click());
+  await ana.button("Outline").click();
+  await ana.place("Fees");
+  await choose("Heading");
+  await ana.place("30 days", "select");
+  await choose("Bold");
+  await world.agreeOn(`## ${TEXT.replace("30 days", "**$&**")}`, doc, [ana]);
+  await choose("Undo my typing");
+  await world.agreeOn(`## ${TEXT}`, doc, [ana]);
+  await ana.button("More").click();
+  await inspect(ana, "phone-menu");
+  const isCut = (it: Element) => it.scrollWidth > it.clientWidth || it.scrollHeight > it.clientHeight;
+  expect(await ana.page.locator(".bar h1 button").evaluate(isCut)).toBe(false);
+});
+
+test("Tab in a Word table's last cell stays on the page", async () => {
+  const { ana } = await openWord(world);
+  await ana.place("Item");
+  for (let cell = 0; cell < 4; cell++) await ana.press("Tab");
+  expect(await ana.content.evaluate((content) => content === document.activeElement)).toBe(true);
+});
+
+test("a typist sees no cursor of her own as a colleague's", async () => {
+  const doc = await create();
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc })]);
+  const other = await ana.sibling();
+  await other.place("days");
+  await other.type(" net");
+  await ben.place("year");
+  await ben.type(" only");
+  await world.agreeOn(TEXT.replace("days", "days net").replace("year", "year only"), doc, [ana]);
+  await expect.poll(() => ana.page.locator(".guest-caret").allTextContents()).toEqual(["Ben"]);
+});
+
+test("a link that is pasted at sign-in opens its document", async () => {
+  const doc = await create();
+  const [tab, { url }] = [await world.open("Ana", 0), world.cluster.peers[0]!];
+  await tab.signOut();
+  await tab.signIn(`${url}/#token=${world.cluster.token("Ana")}&doc=${doc}`);
+  await tab.shows("Pay in 30 days", ".cm-content");
+});
+
+test("a pattern that is not valid says so", async () => {
+  const ana = await world.open("Ana", 0, { doc: await create() });
+  await ana.content.click();
+  await ana.press("Control+f");
+  await ana.page.getByLabel("pattern").check();
+  await ana.page.getByRole("textbox", { name: "Find", exact: true }).fill("(30");
+  await ana.button("replace all").click();
+  await ana.shows("not a valid pattern", ".cm-count");
+});
