@@ -8,7 +8,9 @@
 | --- | --- |
 | A caret that was put at a line's end stayed in front of a colleague's next keys there, so Enter split their line | It stays at the line's end until its user types (`editor/carry.ts`) |
 | A colleague's Enter on the user's new last line was taken for one on the line above, and pushed her caret onto his line | Not on a last line that she has just begun |
-| An Enter at the end of the line above was turned past the colleague's fresh line end, so their next keys landed before it | It is not turned past another run's last key, if that is an Enter (`rules/turns.rs`, rules 6) |
+| An Enter at the end of the line above was turned past the colleague's fresh line end, so their next keys landed before it | It is not turned if another run's last key was an Enter that left an empty line there (`rules/turns.rs`, rules 6) |
+
+Stopping just before that line end was not enough where blank lines part the paragraphs, since the colleague's caret is on the first of those. Not asking for an empty line failed seed 487 of the paragraph stories.
 
 **Tests.** `web/tests/newLines.test.ts`, `retract-text/src/tests/new_lines.rs`. **Cost.** One look-up for each line end that an Enter passes.
 

@@ -206,7 +206,7 @@ impl Document {
             Some(without(&without(named, &without(&out, &read_so)), &altered))
         };
         let edits = without(&Ops::normalize(writes.iter().filter_map(as_read).flatten()), &lifted);
-        let edits = self.find_edit_run(run).map_or_else(|_| Vec::new(), |run| self.view().in_whole_words(run, edits));
+        let edits = self.find_edit_run(run).and_then(|run| self.in_whole_words(run, edits)).unwrap_or_default();
         Accepted { edits, writes }
     }
 

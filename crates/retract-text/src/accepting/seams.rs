@@ -1,16 +1,18 @@
 //! Where accepted edits end and their run went on.
 //!
 //! A reader may see a run between two keys, or two tokens of a stream. If the run then finishes that word, the half that
-//! was read is nothing that anyone wrote or wanted. So the acceptance ends where the word began.
+//! was read is nothing that anyone wrote or wanted. So the acceptance ends where the word began. If that word took the place of
+//! others, it ends for their whole passage: the text without the word, or with those back, is none that anyone read.
 
 use std::collections::BTreeSet;
 
-use retract_prose::{VALUE_CONTEXT, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
 
 use super::each;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Op, Ops, RunIx, Slot, Slots, Target};
 use crate::review::without;
+use crate::{Document, Error};
 
 struct Seams<'a> {
     view: View<'a>,
@@ -18,13 +20,25 @@ struct Seams<'a> {
     erased: OpSet,
 }
 
-impl View<'_> {
+impl Document {
     /// Some accepted edits of a run, without those that hold the start of a word which its other edits finish.
-    pub(super) fn in_whole_words(self, run: RunIx, accepted: Vec<Ops>) -> Vec<Ops> {
+    pub(super) fn in_whole_words(&self, run: RunIx, accepted: Vec<Ops>) -> Result<Vec<Ops>, Error> {
+        let mut halves = self.view().half_words(run, &accepted);
+        let [written, deleted] = self.history.work_of(&halves);
+        if !without(&deleted, &written).is_empty() {
+            let around = self.edits_around(&halves, &self.passages_of(Target::whole(run))?)?;
+            halves = Ops::normalize(halves.into_iter().chain(around)).into_vec();
+        }
+        Ok(without(&accepted, &halves))
+    }
+}
+
+impl View<'_> {
+    fn half_words(self, run: RunIx, accepted: &[Ops]) -> Vec<Ops> {
         let (history, all) = (self.history, Ops::normalize(self.edits_in(&Target::whole(run))));
-        let others = without(&all, &accepted);
+        let others = without(&all, accepted);
         if accepted.is_empty() || others.is_empty() {
-            return accepted;
+            return Vec::new();
         }
         let withdrawn = self.that_stand(&all, |standing| standing == Standing::Withdrawn);
         let [_, erased] = history.work_of(&without(&all, &withdrawn));
@@ -38,7 +52,7 @@ impl View<'_> {
             let begun = seams.begun_before(edit, halves.contains(&edit), &read);
             later.extend(begun.into_iter().filter(shares_fate).filter(|&op| halves.insert(op)));
         }
-        without(&accepted, &Ops::normalize(halves.into_iter().map(|op| history.whole_edits(op.into()))))
+        Ops::normalize(halves.into_iter().map(|op| history.whole_edits(op.into()))).into_vec()
     }
 }
 
@@ -48,11 +62,12 @@ impl Seams<'_> {
         let (history, mut begun) = (self.view.history, Vec::new());
         let [written, deleted] = history.work_of(&[edit.into()]);
         let mut is_in_word = false;
-        if let Some(first) = written.first().map(|it| it.first()).filter(|&slot| !self.erased.wrote(slot)) {
-            let shown = self.before(first).filter(|&slot| !self.erased.wrote(slot));
+        if let Some(first) = written.first().map(|it| it.first()) {
+            let replaces = history.chain(first.chain).origins(first.chain, first.n).replaces;
+            let shown = self.before(first).skip_while(|&slot| replaces && self.erased.wrote(slot));
             let before = Vec::from_iter(shown.take(VALUE_CONTEXT));
             let spell = |slots: &mut dyn Iterator<Item = Slot>| Vec::from_iter(slots.map(|slot| history.char(slot)));
-            let after = (first.n..history.chain(first.chain).next_char()).map(|n| Slot { n, ..first });
+            let after = self.written_from(first);
             is_in_word = joins(&spell(&mut before.iter().rev().copied()), &spell(&mut after.take(VALUE_CONTEXT)));
             // A change within what one edit wrote is a correction of a word that was whole.
             let ends_edit = |&slot: &Slot| history.written(history.writer(slot).into()).last() == slot;
@@ -67,9 +82,14 @@ impl Seams<'_> {
         }
         let earlier =
             std::iter::successors(history.prev(edit), |&op| history.prev(op)).find(|&op| !history.is_aside(op));
-        let Some(earlier) = earlier.filter(|&op| read.holds(op) && history.written(op.into()).is_empty()) else {
+        let Some(earlier) = earlier.filter(|&op| read.holds(op)) else { return begun };
+        let key = history.written(earlier.into());
+        if !key.is_empty() {
+            // Backspace straight after a letter.
+            let is_slip = written.is_empty() && deleted == [key.last().into()] && is_letter(history.char(key.last()));
+            begun.extend(is_slip.then_some(earlier));
             return begun;
-        };
+        }
         let [_, gone] = history.work_of(&[earlier.into()]);
         let ends = |slots: &[Slots]| Some([slots.first()?.first(), slots.last()?.last()]);
         let (Some(gone), Some(own)) = (ends(&gone), ends(&deleted).or(ends(&written))) else { return begun };
@@ -85,8 +105,17 @@ impl Seams<'_> {
     /// The accepted characters that were written in a row after a slot.
     fn read_after(&self, slot: Slot, read: &OpSet) -> impl Iterator<Item = Slot> {
         let history = self.view.history;
-        let next = (slot.n + 1..history.chain(slot.chain).next_char()).map(move |n| Slot { n, ..slot });
-        next.take_while(move |&it| history.is_row(Slot { n: it.n - 1, ..it }, it) && read.holds(history.writer(it)))
+        let (next, mut last) = (self.written_from(Slot { n: slot.n + 1, ..slot }), slot);
+        next.take_while(move |&it| {
+            self.before(it).next() == Some(std::mem::replace(&mut last, it)) && read.holds(history.writer(it))
+        })
+    }
+
+    /// A chain's characters from a slot on, without the spaces that the policy added.
+    fn written_from(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let history = self.view.history;
+        let all = (slot.n..history.chain(slot.chain).next_char()).map(move |n| Slot { n, ..slot });
+        all.filter(move |&it| history.char(it) != ' ' || !history.is_aside(history.writer(it)))
     }
 
     /// The characters after which a slot was written, the nearest first.

@@ -146,7 +146,9 @@ fn awaits_words(sight: Sight, at: u32) -> bool {
     let history = sight.view.history;
     let key = history.writer(sight.view.slot_at(at).0);
     let is_enter = || history.written(key.into()).each().all(|slot| is_line_end(history.char(slot)));
-    !sight.is_own(key.chain) && sight.is_last_edit(key) && is_enter()
+    let left_empty_line =
+        || starts_line(sight, at) || sight.shown_from(at + 1, true).next().is_none_or(|(c, ..)| is_line_end(c));
+    !sight.is_own(key.chain) && sight.is_last_edit(key) && is_enter() && left_empty_line()
 }
 
 /// Whether the line end at an offset came with the text after it, or moves without the text before it.

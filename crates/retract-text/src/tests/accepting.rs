@@ -115,7 +115,7 @@ fn spare(document: &mut Document, run: RunId) -> RunId {
 fn an_acceptance_never_ends_within_a_word() {
     let keys: Stream = &[(0, " "), (0, "d"), (0, "a"), (0, "t"), (1, ""), (0, "y"), (0, "s"), (0, "."), (0, " N")];
     let retyping: Stream = &[(1, ""), (1, ""), (0, "4"), (0, "5")];
-    let cases: [(Stream, usize, &str); 17] = [
+    let cases: [(Stream, usize, &str); 19] = [
         (&[(0, " and fees of $5"), (0, "00,000 per day")], 1, "Pay 30"),
         (&[(0, " and fees"), (0, " of $5"), (0, "00,000 per day")], 2, "Pay 30 and fees"),
         (&[(0, " and"), (0, " fe"), (0, "es of $5"), (0, "00")], 3, "Pay 30 and"),
@@ -126,6 +126,8 @@ fn an_acceptance_never_ends_within_a_word() {
         (&[(0, " or $5"), (0, ".")], 1, "Pay 30 or $5"),
         (&[(0, " or 60"), (2, "90")], 1, "Pay 30 or 60"),
         (&[(0, " or 60"), (1, "5")], 1, "Pay 30 or 60"),
+        (&[(2, "90"), (2, "45"), (0, "0")], 2, "Pay 30"),
+        (&[(0, " or $900"), (3, "5"), (0, "00")], 2, "Pay 30"),
         (keys, 3, "Pay 30 "),
         (keys, 4, "Pay 30 "),
         (keys, 5, "Pay 30 "),
@@ -170,16 +172,65 @@ fn an_ending_that_is_added_later_leaves_a_word_accepted_that_was_read_whole() {
 
 #[test]
 fn a_move_stays_accepted_if_a_cut_beside_it_is_pasted() {
-    const LINES: [&str; 4] =
-        ["The fees are due now.\n", "The term is one year.\n", "The law is English.\n", "The end.\n"];
-    let mut document = created(&LINES.concat());
-    let (run, [first, second, third, _]) = (document.start("bot"), LINES.map(str::len));
-    document.splice(run, 0, first, "");
-    document.splice(run, second + third, 0, LINES[0]);
-    document.splice(run, second, third, "");
-    let named = document.edits_to_accept(run, &document.version(), None, true).unwrap();
-    document.accept((run, &named), true, &fresh("ada"), None).unwrap();
-    document.splice(run, document.text().len(), 0, LINES[2]);
+    let lines = ["fee", "law", "day", "tax", "end"].map(|it| format!("The {it} is as agreed.\n"));
+    let (len, mut opened) = (lines[0].len(), Vec::new());
+    for (cut, to) in [1, 3].into_iter().flat_map(|cut| (0..5).map(move |to| (cut, to))) {
+        let mut document = created(&lines.concat());
+        let run = document.start("bot");
+        document.splice(run, 0, len, "");
+        document.splice(run, 2 * len, 0, &lines[0]);
+        let taken = document.text()[cut * len..][..len].to_owned();
+        document.splice(run, cut * len, len, "");
+        let named = document.edits_to_accept(run, &document.version(), None, true).unwrap();
+        document.accept((run, &named), true, &fresh("ada"), None).unwrap();
+        document.splice(run, to * len, 0, &taken);
+        let moved = document.redline(run).unwrap().into_iter().find(|it| it.present.contains("fee")).unwrap();
+        opened.extend(moved.accepted_by.is_none().then_some((cut, to)));
+    }
+    assert_eq!(opened, []);
+}
+
+/// A typist erases and writes whole words at one caret, with slips, and is accepted between two keys.
+fn type_and_spare(seed: u64) {
+    const WORDS: [&str; 7] = ["not", "liable", "fees", "45", "900", "due", "Buyer"];
+    let (mut rng, original) = (Rng::with_seed(seed), "Pay in 30 days now.");
+    let mut document = created(original);
+    let run = document.open_run(&Signature { automatic: true, ..fresh("ben") }, None).unwrap().id.run;
+    let (mut at, mut keys) = ([9, 14, 18][rng.usize(..3)], Vec::new());
+    let mut line = Vec::from_iter(original[..at].split(' '));
+    for _ in 0..rng.usize(1..4) {
+        let gone = (line.len() > 2 && rng.bool()).then(|| line.pop().unwrap());
+        keys.extend(gone.map_or(vec![Some(' ')], |word| vec![None; word.len()]));
+        line.push(WORDS[rng.usize(..WORDS.len())]);
+        for key in line[line.len() - 1].chars() {
+            keys.extend([Some('x'), None].into_iter().filter({
+                let slips = rng.u8(..6) == 0;
+                move |_| slips
+            }));
+            keys.push(Some(key));
+        }
+    }
+    let (seen, mut read) = (rng.usize(..keys.len()), String::new());
+    for (index, key) in keys.iter().enumerate() {
+        at -= usize::from(key.is_none());
+        document.splice(run, at, usize::from(key.is_none()), &String::from_iter(key));
+        at += usize::from(key.is_some());
+        if index == seen {
+            let named = document.edits_to_accept(run, &document.version(), None, true).unwrap();
+            document.accept((run, &named), true, &fresh("ada"), None).unwrap();
+            read = document.text();
+        }
+    }
+    let typed = document.text();
     spare(&mut document, run);
-    assert!(document.text().find(LINES[1]) < document.text().find(LINES[0]), "{}", document.text());
+    let has = |text: &str, word: &str| text.split([' ', '.']).any(|it| it == word);
+    let is_right = |word: &str| word.is_empty() || has(original, word) || (WORDS.contains(&word) && has(&read, word));
+    let spared = document.text();
+    assert!(spared.split([' ', '.']).all(is_right), "seed {seed}: read {read:?} of {typed:?}, spared {spared:?}");
+}
+
+#[test]
+fn only_whole_words_that_were_read_are_spared_of_typing() {
+    let failed = (0..2_000).filter(|&seed| std::panic::catch_unwind(|| type_and_spare(seed)).is_err());
+    assert_eq!(failed.count(), 0);
 }
