@@ -63,4 +63,4 @@ pub use sentences::{Grain, grain_at, holds_sentence, sentences};
 pub use span::{Excerpt, Span};
 pub use tables::is_table_head;
 pub use undoing::{is_undone, without_numbers};
-pub use words::{VALUE_CONTEXT, is_letter, is_line_end, joins, values};
+pub use words::{VALUE_CONTEXT, is_currency, is_letter, is_line_end, joins, values};

@@ -139,7 +139,8 @@ fn is_mark(c: char) -> bool {
 }
 
 #[inline]
-fn is_currency(c: char) -> bool {
+/// Whether a character is the sign of a currency.
+pub fn is_currency(c: char) -> bool {
     if c.is_ascii() { c == '$' } else { get_general_category(c) == GeneralCategory::CurrencySymbol }
 }
 

@@ -6,20 +6,6 @@ fn play(story: &str) {
 }
 
 #[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn mending_ones_own_word_does_not_hold_it_in_a_race() {
-    play(
-        r#"text "Advance. Warrant.\n"
-lee2 select "[Warrant|Register]"
-split
-lee2 backspace "Registe[r|r]"
-revert lee2 "Register"
-heal
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! WordFormed")]
 fn a_redo_leaves_no_word_in_halves_around_later_words() {
     play(
@@ -81,22 +67,6 @@ lee1 splice "[|non-]secure"
 agent1 send "construe[| third]"
 lee1 backspace "[non-secure|327]"
 revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordStays")]
-fn an_edit_that_races_the_revert_of_its_passage_holds_no_old_spelling() {
-    play(
-        r#"text "Landlord knowledge.\n"
-agent1 quote "knowledge.[| Adverse 66.2% 82.5%.]"
-kim1 backspace "8[2|5].5%"
-split
-kim1 backspace "[66.2% |]"
-revert agent1 "Adverse"
-revert kim1 "85.5%"
-heal
 "#,
     );
 }
@@ -308,24 +278,6 @@ fn a_revert_in_mid_word_leaves_the_typing_before_the_original() {
 agent1 send "[Right margin|Pledge]"
 lee2 select "[|feedback ]Pledge"
 meanwhile 6 revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! RaceMatters")]
-fn overwriting_a_replacement_keeps_no_word_of_a_separate_cut_away() {
-    play(
-        r#"text "Revenue exist. Belief.\nAttach.\n"
-agent1 quote "[Belief.|Accrue.]"
-kim1 backspace "ex[i|y]st"
-agent1 quote "[Revenue exyst. Accrue.\n|]"
-agent1 quote "[Attach|Permit]"
-agent1 send "[Permit|Further]"
-revert kim1
-agent1 quote "[Further.|Officer.]"
-lee1 splice "[Officer|Defect]"
-revert agent1
 "#,
     );
 }

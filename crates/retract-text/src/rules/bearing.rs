@@ -138,8 +138,14 @@ fn near(sight: Sight, scope: Scope, range: Range<u32>, deleted: Option<(Slot, Sl
 }
 
 /// The claims for every site that an edit bears on. It wrote `range`, and has deleted the slots `deleted`.
-/// `claimed` are slots near it that this run keeps.
-pub(super) fn claims(sight: Sight, range: Range<u32>, deleted: Option<(Slot, Slot)>, claimed: &[Slot]) -> Vec<Claim> {
+/// `claimed` are slots near it that this run keeps. Its row of keys `began` at some time.
+pub(super) fn claims(
+    sight: Sight,
+    range: Range<u32>,
+    deleted: Option<(Slot, Slot)>,
+    claimed: &[Slot],
+    began: u32,
+) -> Vec<Claim> {
     let scope = Scope::of(sight, &range, deleted);
     let (mut near, spent) = near(sight, scope, range, deleted);
     let claimed = claimed.iter().flat_map(|&slot| sight.view.stretches_in(slot.into(), NOBODY));
@@ -149,6 +155,8 @@ pub(super) fn claims(sight: Sight, range: Range<u32>, deleted: Option<(Slot, Slo
         State::Returnable => SITE_BREAKS[0],
         _ => SITE_BREAKS[1],
     };
+    let is_slip = |slot: Slot| sight.is_own(slot.chain) && sight.written_at(slot) >= began;
+    let has_cut = deleted.is_some_and(|(first, last)| first != last || !is_slip(first));
     let (mut claims, mut done) = (Vec::new(), BTreeMap::<(RunIx, Slot), u32>::new());
     // The run's own words first, since a site is followed further from those.
     for is_changed in [true, false].into_iter().filter(|&is_changed| is_changed || scope != Scope::Word) {
@@ -173,7 +181,7 @@ pub(super) fn claims(sight: Sight, range: Range<u32>, deleted: Option<(Slot, Slo
                 let site = Site::new(sight, seed, touch, site_breaks(*state).saturating_add(spent));
                 done.extend(site.touched().map(|slots| ((touch.run, slots.first()), slots.end)));
                 long = long.or((site.reach == Reach::Enough && touch.wrote).then_some(touch.run));
-                claims.extend(site.claim(deleted.is_some()));
+                claims.extend(site.claim(has_cut, began));
             }
         }
     }

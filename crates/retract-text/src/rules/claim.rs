@@ -23,6 +23,8 @@ pub(super) struct Claim {
     sleeps_with: Option<Op>,
     pub judges: Option<Op>,
     pub replaces: OpList,
+    /// Earlier ones that stay whatever it says, and that it need not repeat.
+    pub settled: OpList,
 }
 
 impl Claim {
@@ -36,6 +38,7 @@ impl Claim {
             sleeps_with: None,
             judges: None,
             replaces: OpList::new(),
+            settled: OpList::new(),
         }
     }
 
@@ -279,11 +282,12 @@ impl Draft<'_> {
     pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
         let (before, mut ended, mut upheld) = (self.last(), OpList::new(), OpList::new());
         for mut claim in claims {
-            let mut replaced = std::mem::take(&mut claim.replaces);
-            in_agreed_order(self.sight(), &mut replaced);
+            let replaced = std::mem::take(&mut claim.replaces);
+            let mut known: OpList = replaced.iter().chain(&claim.settled).copied().collect();
+            in_agreed_order(self.sight(), &mut known);
             let (until_pasted, sleeps_with) = (claim.split_off_cuts(self.sight()), claim.sleeps_with);
             for operation in [claim, until_pasted].map(|claim| claim.operation(self.sight())).into_iter().flatten() {
-                let same = replaced.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
+                let same = known.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
                 upheld.push(same.copied().unwrap_or_else(|| self.write_sleeping(&operation, sleeps_with)));
             }
             ended.extend(replaced);

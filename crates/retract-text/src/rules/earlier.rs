@@ -24,7 +24,7 @@ impl View<'_> {
                 let Some(touch) = touch.filter(|_| !judged.contains(&(sight.run, seed))) else { continue };
                 let mut site = Site::new(sight, seed, touch, SITE_BREAKS[0]);
                 site.changed_by = is_in_part.then_some(edit);
-                let Some(mut hold) = site.claim(false).and_then(|claim| claim.operation(sight)) else { continue };
+                let Some(mut hold) = site.claim(false, 0).and_then(|claim| claim.operation(sight)) else { continue };
                 judged.extend(site.touched().flat_map(|slots| slots.each()).map(|slot| (sight.run, slot)));
                 hold.effects[0] = Aside::Upkeep.effect();
                 hold.effects.insert(1, Effect::Op(Link::Needs, edit));

@@ -9,6 +9,7 @@ use retract_prose::is_line_end;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList};
+use super::retyping::Retyping;
 use super::rows::{self, Row};
 use super::sight::{Sight, State};
 use super::struck::Struck;
@@ -26,13 +27,13 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     let (len, written) = (range.len() as u32, range.clone());
     let edges = edges(&range, deleted, cut_len);
     let (mut windows, mut changes_words) = (SmallVec::<[Window; 2]>::new(), false);
-    let (row, mut outgrown) = (draft.sight().row(edit, range.start), OpList::new());
+    let (row, mut outgrown) = (draft.sight().row(edit, range.start), None::<OpList>);
     draft.claim(draft.sight().leftovers(edit, row, range.end));
     draft.relied_on.clear();
     for &focus in &edges {
         let mut window = Window::new(draft.sight(), focus);
         if len <= SHORT_TEXT && rows::parts_value(draft.sight(), &window, edit, &written) {
-            outgrown = rows::end_passing(draft, edit, row, written.end);
+            outgrown = Some(rows::end_passing(draft, edit, row, written.end));
             window = Window::new(draft.sight(), focus);
         }
         let (window, has_changed) = judge_values(draft, (edit, row), focus, window, may_hop);
@@ -48,8 +49,11 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     let mut held = if is_idle {
         Vec::new()
     } else {
-        judge_replacements(draft, range, deleted, windows.iter().flat_map(Window::words_beside))
+        judge_replacements(draft, range, deleted, windows.iter().flat_map(Window::words_beside), row.first)
     };
+    // Any other value that a parting key would let go, were the page not to rely on that, was passing too.
+    let relied_on = draft.relied_on.iter().copied().filter(|&op| draft.sight().is_claim(op, Aside::Value));
+    outgrown.iter_mut().for_each(|all| all.extend(relied_on.clone()));
     if deleted.is_some() {
         let claims = twins::claims(draft.sight(), &written);
         held.extend(claims.iter().flat_map(|claim| claim.ends(draft.sight())));
@@ -75,7 +79,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
     offsets.dedup();
     blanks::soften(draft, &offsets, edit);
-    if !outgrown.is_empty() {
+    if let Some(outgrown) = outgrown.filter(|all| !all.is_empty()) {
         rows::note_outgrown(draft, edit, outgrown);
     }
 }
@@ -96,7 +100,7 @@ pub(crate) fn write_with_claims_alone(draft: &mut Draft, operation: &Operation) 
         let claims: Vec<Claim> = spots.iter().flatten().flat_map(value::Spot::claims).collect();
         claim(draft, claims);
     }
-    judge_replacements(draft, written.clone(), deleted, std::iter::empty());
+    judge_replacements(draft, written.clone(), deleted, std::iter::empty(), edit);
     claim(draft, twins::claims(draft.sight(), &written));
     slots
 }
@@ -166,6 +170,7 @@ fn judge_values(
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
     let mending =
         spots.iter().find_map(value::Spot::mending).or_else(|| value::own_mending(draft.sight(), &window, edit));
+    let mending = mending.or_else(|| Retyping::up_to(draft.sight(), edit, None)?.mending(draft.sight(), focus.offset));
     let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
     let (hop, start) = ((may_hop && mending.is_none()).then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {
@@ -194,12 +199,13 @@ fn judge_replacements<'a>(
     range: Range<u32>,
     deleted: Option<(Slot, Slot)>,
     near: impl Iterator<Item = &'a Cell>,
+    first_key: Op,
 ) -> Vec<Slot> {
-    let sight = draft.sight();
+    let (sight, began) = (draft.sight(), draft.sight().clock(first_key));
     let is_claimed =
         |cell: &&Cell| cell.marks != 0 && sight.own_claims(cell.marks).any(|op| sight.is_claim(op, Aside::Replacement));
     let claimed: Vec<Slot> = near.filter(is_claimed).map(|cell| cell.slot).collect();
-    let claims = bearing::claims(sight, range.clone(), deleted, &claimed);
+    let claims = bearing::claims(sight, range.clone(), deleted, &claimed, began);
     let mut held: Vec<Slot> = claims.iter().flat_map(|claim| claim.ends(sight)).collect();
     let may_need_less = claims.len() > 1 && claims.iter().any(Claim::has_needs);
     if !claim(draft, claims) {
@@ -207,7 +213,7 @@ fn judge_replacements<'a>(
     }
     // One of these claims may have made sure of what another needed a third run for.
     if may_need_less {
-        claim(draft, bearing::claims(draft.sight(), range, deleted, &claimed));
+        claim(draft, bearing::claims(draft.sight(), range, deleted, &claimed, began));
     }
     held.dedup();
     held

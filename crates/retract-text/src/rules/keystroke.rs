@@ -7,6 +7,7 @@ use super::bearing::beside;
 use super::gaps::origins_after;
 use super::place::is_repeat;
 use super::replacement::parts_items;
+use super::retyping::Retyping;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::Splice;
 use crate::checkout::{Form, MarkKind, Point, Stretch, View, takes_space_after, would_touch};
@@ -62,6 +63,11 @@ pub(crate) fn plain_keystroke<'a>(
             None => caret.judge(was_calm, &mut operation)?,
         }
         (!caret.stirs_soft_space()).then_some(())?;
+        let key = text.chars().next().filter(|c| c.len_utf8() == text.len() && is_letter(chain.char(left.n)));
+        if let Some(retyping) = key.zip(path.prev).and_then(|(key, last)| Retyping::up_to(sight, last, Some(key))) {
+            (!retyping.is_complete()).then_some(())?;
+            operation.continues = false;
+        }
     }
     if !text.is_empty() {
         (operation.text, operation.origins) = (text.into(), origins_after(view, Some(left), false));

@@ -32,6 +32,7 @@ mod place;
 mod raced_marks;
 mod races;
 mod replacement;
+mod retyping;
 mod rivals;
 mod rows;
 mod sections;
@@ -56,6 +57,7 @@ pub(crate) use leans::line_markers;
 pub(crate) use races::Reconciling;
 pub(crate) use rivals::{possible_scraps_of, scraps_of};
 pub(crate) use rows::key_before;
+pub(crate) use site::SHORT;
 pub(crate) use steady::pin_gaps;
 pub(crate) use turns::is_spare_end;
 

@@ -33,6 +33,13 @@ impl Site<'_> {
             start += spot.len();
         }
         rewritten.into_iter().for_each(|index| self.parts[index].is_rewritten = true);
+        // What lies hidden within separate cuts, or beyond them, goes with those.
+        let touched = Vec::from_iter((0..self.parts.len()).filter(|&index| self.parts[index].touch.is_some()));
+        let ends = touched.iter().position(|&at| !is_apart[at]).zip(touched.iter().rposition(|&at| !is_apart[at]));
+        let within = ends.map_or(0..self.parts.len(), |(first, last)| {
+            let start = touched[..first].last().map_or(0, |before| before + 1);
+            start..touched.get(last + 1).copied().unwrap_or(self.parts.len())
+        });
         let at = self.parts.iter().position(|part| part.stretch.slots.overlap(seed.into()) > 0);
         if let Some(at) = at.filter(|&at| is_apart[at]) {
             let is_other = |&index: &usize| self.parts[index].touch.is_some() && !is_apart[index];
@@ -40,6 +47,9 @@ impl Site<'_> {
             self.parts.truncate((at..self.parts.len()).find(is_other).unwrap_or(self.parts.len()));
             self.parts.drain(..first);
         } else if is_apart.contains(&true) {
+            let is_beyond = |index: usize| !within.contains(&index) && self.parts[index].touch.is_none();
+            let kept = (0..self.parts.len()).filter(|&index| !is_beyond(index));
+            (self.parts, is_apart) = kept.map(|index| (self.parts[index], is_apart[index])).unzip();
             self.leave_out(&is_apart);
         } else {
             return;

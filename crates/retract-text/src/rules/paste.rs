@@ -115,7 +115,7 @@ fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
     draft.holding_spaces(|draft| {
         draft.claim([claim]);
         for offset in edges {
-            let claims = bearing::claims(draft.sight(), offset..offset, None, &[]);
+            let claims = bearing::claims(draft.sight(), offset..offset, None, &[], 0);
             draft.claim(claims);
             judging::set_apart(draft, offset);
             draft.claim(line_ends::claim(draft.sight(), [offset; 2], None));

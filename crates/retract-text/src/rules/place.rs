@@ -319,19 +319,25 @@ impl<'a> Gap<'a> {
             && erasers.any(|op| sight.run_of(op.chain) == run && sight.is_last_edit(op))
     }
 
-    /// What this run itself replaced by the words after the gap counts too.
-    fn is_returnable(&self, index: usize) -> bool {
-        let (sight, Cell { state, marks, slot, .. }) = (self.sight, self.cells[index]);
+    /// Whether this run deleted a cell before it wrote the words after that.
+    fn went_for_later_words(&self, index: usize) -> bool {
+        let (sight, Cell { marks, slot, .. }) = (self.sight, self.cells[index]);
         let is_replaced = |written_at| {
             sight
                 .markers(marks, slot.n, MarkKind::Delete)
                 .any(|op| sight.is_own(op.chain) && sight.clock(op) <= written_at)
         };
         let overwritten = self.overwritten.filter(|&(at, _)| at > index).map(|(_, time)| time);
+        self.right_written_at.max(overwritten).is_some_and(is_replaced)
+    }
+
+    /// What this run itself replaced by the words after the gap counts too.
+    fn is_returnable(&self, index: usize) -> bool {
+        let (sight, Cell { state, marks, slot, .. }) = (self.sight, self.cells[index]);
         // Typing has its place among the words that a revert or an undo has taken away since it began.
         let went_since = |typed_at| sight.has_turned_since(slot, marks, typed_at);
         (state == State::Returnable && !self.is_typed_at.is_some_and(went_since))
-            || (state == State::Taken && self.right_written_at.max(overwritten).is_some_and(is_replaced))
+            || (state == State::Taken && self.went_for_later_words(index))
     }
 
     fn returnable(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
@@ -451,6 +457,7 @@ impl<'a> Gap<'a> {
             (cell.state, cell.form) == (State::Dead, Form::Text)
                 && sight.is_own(cell.slot.chain)
                 && is_letter(cell.char)
+                && !self.went_for_later_words(index)
                 && self.joins(cell.char.encode_utf8(&mut [0; 4])) == (false, false)
         };
         let counts = (cell.state == State::Taken && !self.is_returnable(index)) || stood_alone();
@@ -486,6 +493,8 @@ impl<'a> Gap<'a> {
     fn place(&self, text: &str) -> usize {
         let Range { start, end } = self.range;
         let (head, (joins_left, joins_right)) = (self.head(text), self.joins(text));
+        // A hyphen after a word is the start of a compound.
+        let joins_left = joins_left || (text == "-" && self.joins("-a").0);
         // It follows the latest cut that it takes the place of, and no separate one after that.
         let latest = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index))).max();
         let cut_end = latest.and_then(|(_, at)| end_of_cut(self.sight, &self.cells[..end], Some(at), ' '));
@@ -511,12 +520,14 @@ impl<'a> Gap<'a> {
         }
         let first_taken = || (start..end).find(|&index| replaced_at(index).is_some());
         let is_of_next = || joins_right || first_taken() > self.returnable(start..end).next_back();
+        let has_cut =
+            || (start..end).any(|index| self.cells[index].state == State::Taken && replaced_at(index).is_some());
         let side = match self.last_hider() {
             None => start,
             Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
             // The word before a colleague's backspace is on its way out, and new text belongs with the next.
             Some(hider) if is_of_next() && self.sight.is_erasure(hider) && self.is_erasing_through(hider) => end,
-            Some(_) if (joins_left || text.len() == 1) && self.is_overtaken() => start,
+            Some(_) if (joins_left || (text.len() == 1 && !has_cut())) && self.is_overtaken() => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
                     start
@@ -540,7 +551,7 @@ impl<'a> Gap<'a> {
                     _ => hidden_at,
                 };
                 let replaced = replaced.filter(|&(time, index)| time > since(index).max(hidden_at));
-                match replaced.max_by_key(|&(time, _)| Some(time) == self.is_typed_at) {
+                match replaced.max_by_key(|&(_, index)| index) {
                     Some((_, replaced)) => replaced,
                     None if goes_on => start,
                     None if self.follows_erased_word(text) => end,

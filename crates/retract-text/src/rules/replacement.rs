@@ -29,8 +29,8 @@ struct Overwritten {
 }
 
 impl<'a> Site<'a> {
-    /// Only an edit that `has_cut` something can have left an original without its surroundings.
-    pub fn claim(&self, has_cut: bool) -> Option<Claim> {
+    /// Only an edit that `has_cut` something can have left an original without its surroundings. Its row `began` at some time.
+    pub fn claim(&self, has_cut: bool, began: u32) -> Option<Claim> {
         let (sight, mut claim) = (self.sight, Claim::new(Aside::Replacement));
         let opening = sight.view.history.opening(self.run);
         let judges = |op: &Op| sight.view.history.effects(*op).get(1) == Some(&Effect::Op(Link::Judges, opening));
@@ -57,7 +57,24 @@ impl<'a> Site<'a> {
         } else if self.is_typed_back(&claim) {
             self.keep_typed_away(&mut claim);
         }
+        // If its reason may have gone with someone else's edit, no later row of this run lets it go.
+        if claim.replaces.iter().any(|&op| sight.clock(op) < began) {
+            let since = self.last_loss().min(began);
+            (claim.settled, claim.replaces) = claim.replaces.iter().copied().partition(|&op| sight.clock(op) < since);
+        }
         (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
+    }
+
+    /// When any run but the editing one last deleted something here, or an edit here was taken back.
+    fn last_loss(&self) -> u32 {
+        let text = self.parts.iter().filter(|part| part.stretch.form == Form::Text);
+        let ends = text.flat_map(|part| [part.stretch.slots.first(), part.stretch.slots.last()]);
+        let touches = ends.flat_map(|slot| self.sight.touches(slot, self.sight.marks_of(slot)));
+        touches
+            .filter(|touch| !(touch.wrote && touch.shows_it))
+            .map(|it| self.sight.turned_at(it.op))
+            .max()
+            .unwrap_or(0)
     }
 
     fn new_parts(&self) -> impl Iterator<Item = &Part> {
@@ -221,6 +238,13 @@ impl<'a> Site<'a> {
         }
         let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
+        // A reviewer can take back this run's earlier cut alone, and the claim rests on that.
+        let history = sight.view.history;
+        let is_key = |cut: Op| sight.is_erasure(cut) || history.written(cut.into()).len() == 1;
+        let is_apart =
+            |&cut: &Op| sight.is_own(cut.chain) && !is_key(cut) && !history.is_aside(cut) && !sight.is_last_edit(cut);
+        let cuts = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
+        claim.needs.extend(cuts.filter(is_apart).max_by(|a, b| history.by_age(a, b)));
     }
 
     /// The key to whose veto all of this run's claims on the site's values yield, if there is one.
@@ -363,7 +387,8 @@ impl<'a> Site<'a> {
         let gap = gap.take_while(|&(it, breaks)| !it.visible && breaks <= NEAR_BREAKS).map(|(it, _)| it);
         let mut text = gap.filter(|it| !matches!(sight.state(it), State::Dead | State::Taken));
         let word = text.next().filter(|it| it.writer == Standing::InEffect && self.is_fresh(it.slots.first()))?;
-        is_letter(sight.view.history.char(word.slots.first())).then(|| sight.written_at(word.slots.first()))
+        let first = word.slots.each().find(|&slot| sight.view.history.char(slot) != ' ')?;
+        is_letter(sight.view.history.char(first)).then(|| sight.written_at(first))
     }
 
     /// Whether the editing run has written a slot since the site was made.
@@ -462,6 +487,7 @@ impl<'a> Site<'a> {
         let mut sides = [false, true].map(|forward| self.side(forward, since, true).peekable());
         // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
         let (mut stop_stands, mut edges, mut holds_edge) = (false, [None; 2], [false; 2]);
+        let mut is_joined = [false; 2];
         let at_edge = [false, true].map(|forward| {
             let parts: Vec<&Part> = self.old_parts().collect();
             let parts = (0..parts.len()).map(|index| parts[if forward { parts.len() - 1 - index } else { index }]);
@@ -477,9 +503,13 @@ impl<'a> Site<'a> {
             });
             let is_inside = inside.take(LONGEST_SENTENCE).take_while(|&c| !is_letter(c)).any(is_stop);
             holds_edge[usize::from(forward)] = is_inside;
-            outside.filter(|&c| is_stop(c)).count() > 0 || is_inside || side.peek().is_none()
+            let is_outside = outside.filter(|&c| is_stop(c)).count() > 0 || side.peek().is_none();
+            is_joined[usize::from(forward)] = !is_outside;
+            is_outside || is_inside
         });
         let is_sentence = at_edge == [true; 2];
+        // A cut that took one edge of a sentence has made one of two, and lies within that.
+        let at_edge = [0, 1].map(|index| at_edge[index] && (is_sentence || !is_joined[index]));
         // A whole sentence has its place while the one before it has its end, whichever words of that have changed.
         if is_sentence && (stop_stands || sides.iter_mut().any(|side| side.peek().is_none())) {
             return false;

@@ -11,7 +11,7 @@ use super::claim::{Claim, OpList, in_agreed_order};
 use super::cuts::can_move;
 use super::gaps::{origins_after, origins_of, slot_before};
 use super::halves::{deleted, is_movable};
-use super::sight::{Sight, State};
+use super::sight::{NOBODY, Sight, State, in_order};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View, would_touch};
@@ -89,6 +89,7 @@ impl Sight<'_> {
             let is_news = |slot: Slot| !self.is_own(slot.chain) && self.written_at(slot) > self.clock(key);
             if self.view.standing(key) != Standing::InEffect
                 || self.has_lost_its_word(key)
+                || self.has_lost_its_sides(key)
                 || written.each().rev().take(MOST_KEYS).any(is_changed)
                 || self.cut_ends(row.first).is_some_and(|ends| ends.into_iter().any(is_news))
             {
@@ -116,6 +117,19 @@ impl Sight<'_> {
             slot_before(self.view, first).filter(|&it| history.is_row(it, first) && !history.char(it).is_whitespace())
         });
         left.is_some_and(|left| self.markers(self.marks_of(left), left.n, MarkKind::Delete).any(is_others))
+    }
+
+    /// Whether others have since deleted what stood on both sides of a cut. Its caret is gone with that too.
+    fn has_lost_its_sides(&self, key: Op) -> bool {
+        let Some([first, last]) = self.cut_ends(key) else { return false };
+        let is_later = |op: Op| !self.is_own(op.chain) && self.clock(op) > self.clock(key);
+        let went = |slot: Slot| self.markers(self.marks_of(slot), slot.n, MarkKind::Delete).any(is_later);
+        let is_lost = |from, forward| {
+            let near = self.view.stretches(from, forward, NOBODY).filter(|it| it.form == Form::Text);
+            let mut near = near.flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.visible)));
+            near.by_ref().take(MOST_KEYS).find(|&(slot, shows)| shows || went(slot)).is_some_and(|(_, shows)| !shows)
+        };
+        is_lost(self.view.point_before(first), false) && is_lost(self.view.point_after(last), true)
     }
 
     /// A run's operations from one back to an earlier one.
@@ -195,6 +209,18 @@ impl Sight<'_> {
         is_before_word.then_some(first)
     }
 
+    /// The same by the text alone, whatever slips and hops there were: what wrote the first of the words before a `caret`.
+    fn typing_after_blank(&self, edit: Op, caret: u32) -> Option<Op> {
+        let (history, mut time) = (self.view.history, u32::MAX);
+        let typed = self.shown_from(caret, false).take(MOST_KEYS).take_while(|&(_, slot, stretch)| {
+            let later = std::mem::replace(&mut time, self.written_at(slot));
+            self.is_own(slot.chain) && stretch.form == Form::Text && time <= later
+        });
+        let (count, (c, first, _)) = (1..).zip(typed).last()?;
+        let last = self.shown_from(caret, false).nth(1).map(|(_, slot, _)| history.writer(slot));
+        (c != ' ' && self.follows_blank(caret - count) && last == self.edit_before(edit)).then(|| history.writer(first))
+    }
+
     fn follows_blank(&self, offset: u32) -> bool {
         self.shown_from(offset, false).next().is_none_or(|(c, ..)| c.is_whitespace())
     }
@@ -206,7 +232,7 @@ impl Sight<'_> {
             let written = history.written(op.into());
             if history.is_aside(op) {
                 is_claimed |= self.is_claim(op, Aside::Value) && self.view.standing(op) == Standing::InEffect;
-            } else if self.is_erasure(op) {
+            } else if self.is_erasure(op) || (written.len() == 1 && self.is_slip(written.first())) {
                 continue;
             } else if written.len() != 1 || history.char(written.first()).is_whitespace() {
                 return false;
@@ -215,6 +241,12 @@ impl Sight<'_> {
             }
         }
         false
+    }
+
+    /// Whether this run has erased a slot that it wrote.
+    fn is_slip(&self, slot: Slot) -> bool {
+        self.markers(self.marks_of(slot), slot.n, MarkKind::Delete)
+            .any(|op| self.is_own(op.chain) && self.is_erasure(op))
     }
 
     /// Whether a cell was there when a row began, and others have deleted it since.
@@ -237,6 +269,16 @@ impl Sight<'_> {
     pub fn is_last_edit(&self, edit: Op) -> bool {
         let run = self.run_of(edit.chain);
         self.view.history.run(run).opening.role == Role::Edits && self.edit_up_to(self.view.tip(run)) == Some(edit)
+    }
+
+    /// Whether another run's last key typed the first of some cells, or erased the text after that.
+    pub fn has_caret_after(&self, cells: &[Cell]) -> bool {
+        let history = self.view.history;
+        let typed = Some(history.writer(cells[0].slot)).filter(|&key| history.written(key.into()).len() == 1);
+        let next = cells[1..].iter().find(|it| it.form == Form::Text).into_iter();
+        let erased = next.flat_map(|it| self.markers(it.marks, it.slot.n, MarkKind::Delete));
+        let mut keys = erased.filter(|&key| self.is_erasure(key)).chain(typed);
+        keys.any(|key| !self.is_own(key.chain) && self.is_last_edit(key))
     }
 
     /// The caret of another run among some cells. Of several, one inside a value, and then that of the latest key.
@@ -312,10 +354,15 @@ pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> 
     outgrown
 }
 
-/// Leaves those to a change of their own, with the holds that the `edit` has written for their sake.
+/// Leaves those to a change of their own, with the holds that came with them and those that the `edit` has written for their sake.
 pub(super) fn note_outgrown(draft: &mut Draft, edit: Op, mut claims: OpList) {
     let sight = draft.sight();
-    claims.extend(sight.ops_back(draft.last(), edit).filter(|&op| sight.is_claim(op, Aside::Replacement)));
+    let kept = claims.iter().flat_map(|&op| sight.kept(op)).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
+    let with_it =
+        |hold: &Op| claims.iter().any(|op| sight.view.history.whole_edits((*op).into()).overlap((*hold).into()) > 0);
+    let mut holds: OpList = kept.flat_map(|it| sight.own_claims(it.marks)).filter(with_it).collect();
+    holds.extend(sight.ops_back(draft.last(), edit));
+    claims.extend(holds.into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)));
     note(draft, claims);
 }
 
@@ -326,16 +373,23 @@ pub(super) fn note_doubled_space(draft: &mut Draft, edit: Op, caret: u32) {
     let soft = sight.shown_from(caret, true).next().filter(|(.., stretch)| stretch.form != Form::Text);
     let pins = soft.into_iter().flat_map(|(.., stretch)| sight.own_claims(stretch.marks));
     let pins: OpList = pins.filter(|&pin| draft.has_written(pin)).collect();
-    // The row may only seem to begin there, if its keys went on among hidden text.
-    let came_since = |first: Op| {
+    let is_since = |first: Op| {
         let history = sight.view.history;
         let is_later = |op: Op| sight.clock(op) >= sight.clock(first) || history.are_concurrent(op, first);
         let mut writers = sight.shown_from(caret, true).take(2).map(|(_, slot, _)| history.writer(slot));
+        writers.any(|op| !sight.is_own(op.chain) && is_later(op))
+    };
+    // The row may only seem to begin there, if its keys went on among hidden text.
+    let came_since = |first: Op| {
         let earlier = sight.edit_before(first).and_then(|edit| sight.place_of(edit));
         let goes_on = earlier.zip(sight.place_of(first)).is_some_and(|(earlier, own)| earlier.end == own.start);
-        !(goes_on || sight.deletes(first)) || writers.any(|op| !sight.is_own(op.chain) && is_later(op))
+        !(goes_on || sight.deletes(first)) || is_since(first)
     };
-    if !pins.is_empty() && sight.follows_blank(caret) && sight.first_key_before_word(edit).is_some_and(came_since) {
+    let was_before_word = || {
+        sight.first_key_before_word(edit).is_some_and(came_since)
+            || sight.typing_after_blank(edit, caret).is_some_and(is_since)
+    };
+    if !pins.is_empty() && sight.follows_blank(caret) && was_before_word() {
         note(draft, pins);
     }
 }
@@ -349,7 +403,12 @@ fn note(draft: &mut Draft, mut claims: OpList) {
 }
 
 /// A row's claims, if it has only put a whole word between others.
-fn own_claims(sight: Sight, edit: Op, row: Row, caret: u32) -> OpList {
+fn own_claims(sight: Sight, edit: Op, mut row: Row, caret: u32) -> OpList {
+    // It may first have cut other words there.
+    if !sight.only_types(edit, row) {
+        let keys = sight.ops_back(edit, row.first).filter(|&op| !sight.view.history.is_aside(op));
+        row.first = keys.filter(|&first| sight.only_types(edit, Row { first, ..row })).last().unwrap_or(row.first);
+    }
     if sight.join(row.start, row.start) || sight.join(row.start, caret) || !sight.only_types(edit, row) {
         return OpList::new();
     }

@@ -123,11 +123,12 @@ impl<'a> Sight<'a> {
 
     /// Whether this run covers a slot, by itself or as an heir, whichever other runs are taken back.
     pub fn covers_for_sure(&self, marks: MarkList) -> bool {
+        let needs_another = |it: &Effect| matches!(it, Effect::Op(Link::Needs, on) if !self.is_own(on.chain));
         let is_sure = |op: Op| {
             self.is_own(op.chain)
                 && self.view.standing(op) == Standing::InEffect
                 && !self.view.history.softens(op)
-                && !self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _)))
+                && !self.view.history.effects(op).iter().any(needs_another)
         };
         self.markers(marks, 0, MarkKind::Cover)
             .any(|op| is_sure(op) || self.view.marks().heirs(op).iter().copied().any(is_sure))

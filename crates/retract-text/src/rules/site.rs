@@ -12,7 +12,7 @@ use crate::local::{Aside, Op, RunIx, Slot, Slots, Target};
 use crate::review::Past;
 
 /// A replacement of up to this many words is held whole when one of its values changes.
-const SHORT: usize = 3;
+pub(crate) const SHORT: usize = 3;
 /// So many spaces and punctuation marks of the older text do not break a row, as in `two (2) months`.
 const LONGEST_BRIDGE: u32 = 3;
 /// More of the run's work is looked for past so many breaks of other text, and so many characters of it that show.

@@ -30,6 +30,15 @@ fn is_taken_word(it: &Hidden) -> bool {
     it.state == State::Taken && !it.char.is_whitespace()
 }
 
+/// Whether this run has deleted a word of a paragraph. If its end had gone already, only a word that it then had counts.
+fn is_struck(sight: Sight, line: &[Hidden]) -> bool {
+    let cuts =
+        |it: &Hidden| sight.markers(sight.marks_of(it.slot), it.slot.n, MarkKind::Delete).map(|op| sight.clock(op));
+    let went = line.last().filter(|end| end.state != State::Taken).and_then(|end| cuts(end).min());
+    let stood = |it: &Hidden, went: u32| sight.written_at(it.slot) < went && cuts(it).all(|cut| cut > went);
+    line.iter().any(|it| is_taken_word(it) && went.is_none_or(|went| stood(it, went)))
+}
+
 impl Struck {
     /// The edit took `len` slots at an offset, from `first` to `last`.
     pub fn by(sight: Sight, edit: Op, offset: u32, ((first, last), len): ((Slot, Slot), usize)) -> Option<Self> {
@@ -50,7 +59,7 @@ impl Struck {
         all.reverse();
         all.extend(&text[..=end]);
         let lines = all.split_inclusive(ends_line).skip(usize::from(!is_whole));
-        Some(Self(lines.filter(|line| line.iter().any(is_taken_word)).map(<[_]>::to_vec).collect()))
+        Some(Self(lines.filter(|line| is_struck(sight, line)).map(<[_]>::to_vec).collect()))
     }
 
     pub fn claim(&self, sight: Sight, edit: Op) -> Claim {

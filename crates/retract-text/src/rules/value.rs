@@ -88,6 +88,10 @@ pub(super) fn spots<'a>(
         if now.iter().chain(&before).filter(shown).any(|value| value.len() > LONGEST_VALUE) {
             continue;
         }
+        // What it has left as it was is no more this run's than before, whoever has changed it since the row began.
+        if is_fresh && now.iter().filter(shown).eq(before.iter().filter(shown)) && is_sure() {
+            continue;
+        }
         let since =
             |extent: &Extent| window.cells[extent.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max();
         // The words that a colleague's key came into are finished.
@@ -266,6 +270,13 @@ impl Spot<'_> {
         let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
         in_agreed_order(sight, &mut own);
         own.retain(|op| self.is_recent(*op) && sight.is_claim(*op, Aside::Value) && is_about_this(op));
+        // Keys that join two values may only be passing, and then an earlier row's claim on one of those is wanted again.
+        let is_erased_blank = |cell: &Cell| {
+            cell.char.is_whitespace() && self.recent_deleters(cell).any(|op| sight.clock(op) >= self.began)
+        };
+        if self.changed().any(|value| cells[extent(value)].iter().any(is_erased_blank)) {
+            own.retain(|op| sight.clock(*op) >= self.began);
+        }
         let mut claims: Vec<Claim> = groups.into_iter().map(|group| self.claim(group)).collect();
         claims.extend(claims.is_empty().then(|| Claim::new(Aside::Value)));
         claims.iter_mut().for_each(|claim| claim.replaces = own.clone());

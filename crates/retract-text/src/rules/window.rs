@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use retract_prose::{VALUE_CONTEXT, is_line_end};
+use retract_prose::{VALUE_CONTEXT, is_currency, is_line_end};
 use smallvec::SmallVec;
 
 use super::sight::{NOBODY, Sight, State, in_order};
@@ -95,7 +95,13 @@ impl Window {
         let first = cells.len();
         read(sight, start, focus, true, &mut cells);
         let hidden = cells[first..].iter().take_while(|cell| !cell.shows()).count();
-        Self { cells, gap: first..first + hidden, starts_text, parted_at: None }
+        // `60 $` is one value, but not while a colleague is typing or erasing an amount from that sign.
+        let is_sign = |&at: &usize| {
+            let follows_blank = || cells[..at].iter().rfind(|it| it.shows()).is_some_and(|it| it.char == ' ');
+            is_currency(cells[at].char) && cells[at].shows() && follows_blank() && sight.has_caret_after(&cells[at..])
+        };
+        let parted_at = (0..cells.len()).find(is_sign);
+        Self { cells, gap: first..first + hidden, starts_text, parted_at }
     }
 
     /// The cells that `shows` accepts, from `around` outwards as far as they can have a say in a value there.

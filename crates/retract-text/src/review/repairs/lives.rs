@@ -251,7 +251,8 @@ fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
         row.push(age);
         for unit in &before {
             let life = lives.entry(unit.clone()).or_default();
-            life.is_seen |= !passing.contains(unit);
+            // A colleague who lags still sees what the next key has ended.
+            life.is_seen |= !passing.contains(unit) && !life.has_passed;
             if !after.contains(unit) {
                 let is_typed = || passing.iter().flat_map(Unit::cells).any(|cell| unit.cells().contains(cell));
                 life.end(past, nearest(unit), key.filter(|_| is_typed()).map(|it| it.key));
@@ -303,7 +304,9 @@ fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
     let mut met = if heads.len() > 1 { strip.then(&Lens::new(past, When::After(heads))) } else { Vec::new() };
     let run = |index: usize| history.chain(strip.cells[index].slot.chain).run;
     met.retain(|unit| unit.cells().windows(2).all(|pair| run(pair[0]) == run(pair[1])));
-    for unit in fresh.into_values().flatten().chain(witnessed).chain(released).chain(met) {
+    // Nor has whoever made a word with the first keys of another's.
+    let left = Vec::from_iter(fresh.into_values().flatten().filter(|it| !lives[it].has_passed));
+    for unit in left.into_iter().chain(witnessed).chain(released).chain(met) {
         lives.entry(unit).or_default().lasted = true;
     }
     (lives, is_whole)

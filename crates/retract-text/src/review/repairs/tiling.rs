@@ -8,6 +8,7 @@ use super::lives::{Life, Lives};
 use super::strip::{Shows, Strip, Unit};
 use crate::checkout::{Form, MarkKind, Standing, would_touch};
 use crate::local::{Aside, Op, RunIx};
+use crate::rules::SHORT;
 
 /// What has to change in a strip, by cells.
 #[derive(Default)]
@@ -201,6 +202,18 @@ impl<'a> Tiling<'a> {
             && !word.cells().iter().any(is_kept)
             && self.chosen().any(|other| self.rank(other) > self.rank(word))
             && !self.owners.iter().any(is_another)
+            && !self.has_long_replacement(word)
+    }
+
+    /// Whether the runs that hold a value wrote more words after this one than a changed value stands for.
+    fn has_long_replacement(&self, word: &Unit) -> bool {
+        let (view, cells) = (self.strip.view, &self.strip.cells[word.span().end() + 1..]);
+        let run = |op: Op| view.history.chain(op.chain).run;
+        let is_taken_back = |op: Op| view.standing(op) == Standing::Reverted && self.held.contains(&run(op));
+        let text = cells.iter().filter(|it| it.form == Form::Text);
+        let text = text.take_while(|it| it.shows == Shows::No || !it.char.is_whitespace());
+        let written = Vec::from_iter(text.filter(|it| is_taken_back(it.writer)).map(|it| it.char));
+        retract_prose::values(&written).nth(SHORT).is_some()
     }
 
     fn chosen(&self) -> impl Iterator<Item = &'a Unit> {
@@ -255,7 +268,8 @@ impl<'a> Tiling<'a> {
 
     fn finish(mut self, formed: &[&Unit]) -> Repair {
         let (strip, cells) = (self.strip, 0..self.shows.len());
-        for index in cells.clone().filter(|&index| self.owners[index] == Owner::Loose) {
+        let is_blank = |index: usize| strip.cells[index].form == Form::Text && strip.cells[index].char.is_whitespace();
+        for index in cells.clone().filter(|&index| self.owners[index] == Owner::Loose && !is_blank(index)) {
             self.shows[index] = Shows::No;
             let gone = self.words().map(|(word, _)| word.cells()).filter(|cells| cells.contains(&index));
             self.repair.grounds.extend(gone.flatten());
@@ -284,9 +298,8 @@ impl<'a> Tiling<'a> {
         };
         for [left, right] in shown.windows(2).map(|pair| [pair[0], pair[1]]).filter(needs_space).collect::<Vec<_>>() {
             // After a blank, a space shows only while that is away.
-            let is_blank =
-                |index: &usize| strip.cells[*index].form == Form::Text && strip.cells[*index].char.is_whitespace();
-            self.repair.spaces.push(((left..right).find(is_blank).unwrap_or(left), strip.takes_space([left, right])));
+            let blank = (left..right).find(|&index| is_blank(index));
+            self.repair.spaces.push((blank.unwrap_or(left), strip.takes_space([left, right])));
             self.repair.grounds.extend([left, right]);
         }
         self.repair.grounds.extend(hides.iter().chain(&shows));
