@@ -171,16 +171,18 @@ impl<'a> Site<'a> {
             })
         };
         let mut is_sentence = || {
+            // It may have gone with the blank after it.
+            let has_stop = chars.iter().rfind(|&&c| c != ' ').is_some_and(|&c| is_stop(c));
             let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max().unwrap_or(self.since);
             let before = self.side(false, went_at, false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
             chars.extend(
                 self.side(true, went_at, false)
                     .map(|(c, ..)| c)
                     .next()
-                    .filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
+                    .filter(|&c| !has_stop && before.is_none_or(is_stop) && !is_line_end(c)),
             );
             // It may have lost its capital to an earlier cut.
-            let fills_one = before.is_none_or(is_stop) && chars.last().is_some_and(|&c| is_stop(c));
+            let fills_one = before.is_none_or(is_stop) && (has_stop || chars.last().is_some_and(|&c| is_stop(c)));
             chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars) || (fills_one && values(&chars).nth(3).is_some())
         };
         let stays_away = !self.is_short_now() || !(is_sentence() || self.cut_a_sentence()) || wrote_sentence();
@@ -300,6 +302,12 @@ impl<'a> Site<'a> {
                 [MarkKind::Cover, MarkKind::Keep].into_iter().flat_map(|kind| sight.markers(stretch.marks, 0, kind));
             ops.extend(marks.filter(|&op| sight.run_of(op.chain) == self.run && !sight.is_claim(op, Aside::Pin)));
         }
+        // Not those of later words that stand apart from it.
+        let (history, last) = (sight.view.history, self.last_touch());
+        ops.retain(|op| {
+            let words = history.written(Op { seq: history.whole_edits((*op).into()).start, ..*op }.into());
+            words.is_empty() || Some(sight.written_at(words.first())) <= last || !sight.shows(words.first())
+        });
         in_agreed_order(sight, &mut ops);
         ops.into_iter().for_each(|op| claim.inherit(sight, op));
     }

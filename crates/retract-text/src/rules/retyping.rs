@@ -59,12 +59,12 @@ impl Retyping {
 
     /// What withdraws the keys, if they have left the `caret` in the same word as before.
     pub fn mending(self, sight: Sight, caret: u32) -> Option<(Target, Operation<'static>)> {
-        let (view, start) = (sight.view, caret.checked_sub(self.typed.len() as u32)?);
+        let start = caret.checked_sub(self.typed.len() as u32)?;
         let has_letter = |offset, forward| sight.shown_from(offset, forward).next().is_some_and(|(c, ..)| is_letter(c));
         let returns = |&slot: &Slot| {
             (start..=caret).contains(&sight.offset_of(slot))
                 && sight.is_own(slot.chain)
-                && view.shows_if(slot, sight.marks_of(slot), |kind, op| !self.keys.contains(&op) && view.acts(kind, op))
+                && sight.shows_without(slot, &self.keys)
         };
         let is_part = has_letter(start, false) || has_letter(caret, true);
         (self.is_complete() && is_part && self.erased.iter().all(returns)).then(|| {

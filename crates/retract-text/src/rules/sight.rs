@@ -134,6 +134,11 @@ impl<'a> Sight<'a> {
             .any(|op| is_sure(op) || self.view.marks().heirs(op).iter().copied().any(is_sure))
     }
 
+    /// Whether a slot would show if some operations were withdrawn.
+    pub fn shows_without(&self, slot: Slot, ops: &[Op]) -> bool {
+        self.view.shows_if(slot, self.marks_of(slot), |kind, op| !ops.contains(&op) && self.view.acts(kind, op))
+    }
+
     /// The operations in effect that mark a slot in one way.
     #[inline]
     pub fn markers(self, marks: MarkList, n: u32, kind: MarkKind) -> impl Iterator<Item = Op> + Clone + 'a {

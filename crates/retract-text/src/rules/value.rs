@@ -220,10 +220,12 @@ impl Spot<'_> {
         let is_erased =
             |slot: Slot| view.stretches_in(slot.into(), NOBODY).all(|one| self.sight.state(&one) == State::Dead);
         let confined = |op: &Op| history.written((*op).into()).each().all(|slot| is_typed(slot) || is_erased(slot));
-        let returns = |cell: &Cell| {
-            cell.form == Form::Text
-                && view.shows_if(cell.slot, cell.marks, |kind, op| !edits.contains(&op) && view.acts(kind, op))
-        };
+        // The first keys may have held a replacement, and covered the erased letters with its original.
+        let covers = lost.clone().flat_map(|cell| self.sight.markers(cell.marks, 0, MarkKind::Cover));
+        let mut covers: OpList = covers.filter(|&op| self.is_recent(op)).collect();
+        in_agreed_order(self.sight, &mut covers);
+        let ended: OpList = edits.iter().chain(&covers).copied().collect();
+        let returns = |cell: &Cell| cell.form == Form::Text && self.sight.shows_without(cell.slot, &ended);
         if lost.clone().count() != typed.clone().count() || !edits.iter().all(confined) || !lost.clone().all(returns) {
             return None;
         }
@@ -238,6 +240,7 @@ impl Spot<'_> {
                 }
             });
         }
+        operation.effects.extend(covers.into_iter().map(|op| Effect::Op(Link::Release, op)));
         // While letters were missing, the word had soft spaces at its ends.
         let is_inside = |cell: &&Cell| cell.form == Form::Ready && self.is_new(cell);
         let softs = self.window.cells[extent(old)].iter().filter(is_inside);
