@@ -22,7 +22,7 @@ The numbers are shrunk stories that pass, besides the listed one that each of th
 | A deleted paragraph is not struck by a word that came later | 1 listed |
 | Letters that are retyped in a run's own word are mended | 1 listed, 1 open test |
 | A repair takes no half-typed word for a written one, and ousts no original of a long replacement | 2 listed, 3 |
-| A parting key lets go of every value that only the page relies on. A hyphen goes with its word. A pinned space goes after a slip or a hop. | 5 |
+| A parting key lets go of every value that only the page relies on. A hyphen goes with its word. | 4 |
 | New words follow what was just erased, not the run's older words. A hold whose reason others deleted is settled. | 9 |
 | `60 $` is no value at a colleague's caret. An erased slip is no cut. A splice goes where its keys would. | 8 |
 | Settled holds are not replaced either | 3 |
@@ -45,6 +45,7 @@ The numbers are shrunk stories that pass, besides the listed one that each of th
 
 ## Wrong guesses
 
+- Judging by the text alone that a typist began before a word ended one doubled space, and glued `890` to the next word in another story. It was taken out.
 - Withdrawing an edit does not withdraw its claims. A mend has to release them.
 - One listed story passed as soon as the rules number rose, because a run's name decides ties. It still had its fault under other names.
 

@@ -209,18 +209,6 @@ impl Sight<'_> {
         is_before_word.then_some(first)
     }
 
-    /// The same by the text alone, whatever slips and hops there were: what wrote the first of the words before a `caret`.
-    fn typing_after_blank(&self, edit: Op, caret: u32) -> Option<Op> {
-        let (history, mut time) = (self.view.history, u32::MAX);
-        let typed = self.shown_from(caret, false).take(MOST_KEYS).take_while(|&(_, slot, stretch)| {
-            let later = std::mem::replace(&mut time, self.written_at(slot));
-            self.is_own(slot.chain) && stretch.form == Form::Text && time <= later
-        });
-        let (count, (c, first, _)) = (1..).zip(typed).last()?;
-        let last = self.shown_from(caret, false).nth(1).map(|(_, slot, _)| history.writer(slot));
-        (c != ' ' && self.follows_blank(caret - count) && last == self.edit_before(edit)).then(|| history.writer(first))
-    }
-
     fn follows_blank(&self, offset: u32) -> bool {
         self.shown_from(offset, false).next().is_none_or(|(c, ..)| c.is_whitespace())
     }
@@ -373,23 +361,16 @@ pub(super) fn note_doubled_space(draft: &mut Draft, edit: Op, caret: u32) {
     let soft = sight.shown_from(caret, true).next().filter(|(.., stretch)| stretch.form != Form::Text);
     let pins = soft.into_iter().flat_map(|(.., stretch)| sight.own_claims(stretch.marks));
     let pins: OpList = pins.filter(|&pin| draft.has_written(pin)).collect();
-    let is_since = |first: Op| {
+    // The row may only seem to begin there, if its keys went on among hidden text.
+    let came_since = |first: Op| {
         let history = sight.view.history;
         let is_later = |op: Op| sight.clock(op) >= sight.clock(first) || history.are_concurrent(op, first);
         let mut writers = sight.shown_from(caret, true).take(2).map(|(_, slot, _)| history.writer(slot));
-        writers.any(|op| !sight.is_own(op.chain) && is_later(op))
-    };
-    // The row may only seem to begin there, if its keys went on among hidden text.
-    let came_since = |first: Op| {
         let earlier = sight.edit_before(first).and_then(|edit| sight.place_of(edit));
         let goes_on = earlier.zip(sight.place_of(first)).is_some_and(|(earlier, own)| earlier.end == own.start);
-        !(goes_on || sight.deletes(first)) || is_since(first)
+        !(goes_on || sight.deletes(first)) || writers.any(|op| !sight.is_own(op.chain) && is_later(op))
     };
-    let was_before_word = || {
-        sight.first_key_before_word(edit).is_some_and(came_since)
-            || sight.typing_after_blank(edit, caret).is_some_and(is_since)
-    };
-    if !pins.is_empty() && sight.follows_blank(caret) && was_before_word() {
+    if !pins.is_empty() && sight.follows_blank(caret) && sight.first_key_before_word(edit).is_some_and(came_since) {
         note(draft, pins);
     }
 }
