@@ -268,8 +268,7 @@ impl<'a> Tiling<'a> {
 
     fn finish(mut self, formed: &[&Unit]) -> Repair {
         let (strip, cells) = (self.strip, 0..self.shows.len());
-        let is_blank = |index: usize| strip.cells[index].form == Form::Text && strip.cells[index].char.is_whitespace();
-        for index in cells.clone().filter(|&index| self.owners[index] == Owner::Loose && !is_blank(index)) {
+        for index in cells.clone().filter(|&index| self.owners[index] == Owner::Loose) {
             self.shows[index] = Shows::No;
             let gone = self.words().map(|(word, _)| word.cells()).filter(|cells| cells.contains(&index));
             self.repair.grounds.extend(gone.flatten());
@@ -298,8 +297,9 @@ impl<'a> Tiling<'a> {
         };
         for [left, right] in shown.windows(2).map(|pair| [pair[0], pair[1]]).filter(needs_space).collect::<Vec<_>>() {
             // After a blank, a space shows only while that is away.
-            let blank = (left..right).find(|&index| is_blank(index));
-            self.repair.spaces.push((blank.unwrap_or(left), strip.takes_space([left, right])));
+            let is_blank =
+                |index: &usize| strip.cells[*index].form == Form::Text && strip.cells[*index].char.is_whitespace();
+            self.repair.spaces.push(((left..right).find(is_blank).unwrap_or(left), strip.takes_space([left, right])));
             self.repair.grounds.extend([left, right]);
         }
         self.repair.grounds.extend(hides.iter().chain(&shows));
