@@ -27,3 +27,6 @@ The same search runs again inside a cell that has a table.
 **A wrong guess** was that only whole texts needed this. Quotes go through the same flat comparison.
 
 A table that keeps its cells and their counts of lines still takes the older path, so that the commonest rewrite is written as before.
+
+**Cost.** One changed value in a table of 10,000 lines took 1.04 s with the search at every line, and 0.12 s once a reading that goes on unchanged for over 12 lines had no rivals. 0.6.0 takes 0.06 s.
+Those are single runs on a busy machine, of a debug build against a release build. 2,500 seeds are right.

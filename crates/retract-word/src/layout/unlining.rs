@@ -24,6 +24,8 @@ const LEAP: usize = 70;
 /// How many readings are kept at each line, and how many old lines are tried for each reason.
 const BEAM: usize = 12;
 const TRIED: usize = 6;
+/// A reading that goes on for more lines than this without a difference needs no rivals.
+const SURE: usize = 12;
 
 /// A table, one of its rows, and a cell of that.
 pub(super) type Place = [FrameIx; 3];
@@ -129,9 +131,13 @@ impl<'a> Reader<'a> {
         self.old.get(old).is_some_and(|line| line.places.len() > self.depth)
     }
 
+    fn is_same(&self, old: usize, new: usize) -> bool {
+        self.old[old].spellings.iter().any(|own| own.trim() == self.new[new].trim())
+    }
+
     /// From 0 for the same words to [`REWORDED`].
     fn distance(&self, old: usize, new: usize) -> usize {
-        match self.old[old].spellings.iter().any(|own| own.trim() == self.new[new].trim()) {
+        match self.is_same(old, new) {
             true => 0,
             false if self.new[new].trim().is_empty() => REWORDED,
             false => (REWORDED - self.bags[0][old].likeness(&self.bags[1][new]) * REWORDED / 1_000).max(REWORDED / 10),
@@ -180,12 +186,24 @@ impl<'a> Reader<'a> {
                 .for_each(|it| twins.entry(it).or_default().push(index));
         }
         let (mut all, mut beam) = (vec![Step { next: 0, role: Role::Outside, cost: 0, from: 0 }], 0..1);
+        let mut same_until = 0;
         for new in 0..self.new.len() {
+            let best = all[beam.start];
+            if new >= same_until {
+                let both = (best.next..self.old.len()).zip(new..self.new.len());
+                same_until = new + both.take_while(|&(old, new)| self.is_same(old, new)).count();
+            }
+            if new + SURE < same_until {
+                let cost = best.cost + self.way(&best, best.next);
+                all.push(Step { next: best.next + 1, role: Role::Old, cost, from: beam.start });
+                beam = all.len() - 1..all.len();
+                continue;
+            }
             // The old lines that the next few repeat tell which row this one may be in.
-            let (best, mut far) = (all[beam.start].next, Vec::new());
+            let mut far = Vec::new();
             for (line, ahead) in self.new[new..].iter().zip(0..TRIED) {
                 let own = twins.get(line.trim()).map_or(&[][..], Vec::as_slice);
-                let near = &own[own.partition_point(|&it| it < best).saturating_sub(TRIED)..];
+                let near = &own[own.partition_point(|&it| it < best.next).saturating_sub(TRIED)..];
                 for &twin in near.iter().take(2 * TRIED).filter(|&&it| ahead == 0 || self.is_in_table(it)) {
                     far.extend(twin.checked_sub(ahead).into_iter().chain([self.rows[twin].start]));
                 }
