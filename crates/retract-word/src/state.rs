@@ -63,6 +63,8 @@ pub struct State {
     text: String,
     pub(crate) stretches: Vec<Stretch>,
     pub dialect: Dialect,
+    /// Its filled placeholders stay highlighted, as earlier releases sent them.
+    pub keeps_highlights: bool,
     /// For an earlier release's dialect, in order, the bytes that were written after it was sent. They are Markdown.
     pub unsent: Vec<Range<usize>>,
     /// For the base of a comparison: by author of the returned file, whether no export can have named them with that time.

@@ -6,7 +6,7 @@ use retract_api::{Code, NamedVersion};
 use retract_text::{Document, RunId, Version};
 use retract_word::{Dialect, Reply as Differences, State};
 
-use super::exports::DIALECT;
+use super::exports::{DIALECT, kept_highlights};
 use super::imports::{RECORD, Record, Returned, element};
 use super::outside::{has_new_comments, with_open_changes};
 use super::source::{Stored, reserve_tracing};
@@ -127,7 +127,9 @@ impl Returned {
         reserve_tracing(copy, &base)?;
         let mut state = with_open_changes(copy, &stored, &map, &base, &self.opened.authors)?;
         state.newcomers = super::parties::newcomers(copy, &self.opened.authors);
-        if let Some(sending) = self.opened.stamp.as_ref().and_then(|stamp| stamp.parse().ok())
+        let sending = self.opened.stamp.as_ref().and_then(|stamp| stamp.parse().ok());
+        state.keeps_highlights = sending.is_some_and(|it| kept_highlights(copy, it));
+        if let Some(sending) = sending
             && let Some(dialect) = match copy.attribute_of(sending, DIALECT) {
                 None => Some(Dialect::Former),
                 Some("2") if state.dialect == Dialect::Markdown => Some(Dialect::Second),

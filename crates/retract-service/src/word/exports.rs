@@ -6,6 +6,7 @@
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_api::{Code, ExportRequest, Exported, ExportedComments, FileWarning, WarningKind};
+use retract_sync::Level;
 use retract_text::{AuthorKind, Document, Review, RunId, Unit, Version};
 use retract_word::{Author, Bulk, Comment, Export, Layout, Thread};
 use rustc_hash::FxHashMap;
@@ -25,7 +26,7 @@ use crate::views::{self, Text};
 use crate::{comments, rights};
 
 const SINCE: &str = "sent/since";
-/// How Markdown was read for a file. Release e710879b wrote none, and 492499d6 wrote 2.
+/// How Markdown was read for a file, and from 3 on that its filled placeholders have no highlight. Release e710879b wrote none, and 492499d6 wrote 2.
 pub(super) const DIALECT: &str = "sent/dialect";
 /// Of one kind. More would not be read.
 const MOST_WARNINGS: usize = 100;
@@ -88,6 +89,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     if to.is_none() || dry_run {
         (job.at, job.since) = resolve.await?;
     } else {
+        let is_mixed = handle.with(|node, _| Ok(node.level() < Level::SECOND)).await?;
         let prepare = async {
             let (at, since) = resolve.await?;
             // Only a file that can go out is recorded as sent.
@@ -99,7 +101,9 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
             ))
         };
         let write = |document: &mut Document, (named, since): (Named, String), signature: &_| {
-            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since), (DIALECT, "3")], signature, key)
+            // Release 492499d6 would take a lost highlight for a change of theirs.
+            let dialect = if is_mixed && document.attachment().is_some() { "2" } else { "3" };
+            document.set_attributes(&[(SENT, &to_value(&named)), (SINCE, &since), (DIALECT, dialect)], signature, key)
         };
         let (change, saved) = handle.record((key, wait_ms), prepare, write).await?;
         let recorded = |document: &mut Document| {
@@ -110,6 +114,12 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         (job.stamp, job.saved) = (Some(change.run), saved);
     }
     handle.study_in_turn(move |copy| job.run(copy).map(|it| Reply::written(it.saved, it).into_response())).await
+}
+
+/// Whether a file of this document went out with the highlights of its filled placeholders.
+pub(super) fn kept_highlights(document: &Document, sending: RunId) -> bool {
+    document.attribute_of(sending, SENT).is_some()
+        && matches!(document.attribute_of(sending, DIALECT), None | Some("2"))
 }
 
 fn warning(kind: WarningKind, message: impl Into<String>) -> FileWarning {
@@ -174,8 +184,10 @@ impl Job {
             }))
         };
         let map = Stored::reread(document)?.map(|first| first.map).unwrap_or_default();
-        let (state, base) =
+        let (mut state, mut base) =
             (stored.state(&map, &now, &mut index), base.map(|base| stored.state(&map, &base, &mut index)));
+        let keeps = self.stamp.is_some_and(|stamp| kept_highlights(document, stamp));
+        base.iter_mut().chain([&mut state]).for_each(|it| it.keeps_highlights = keeps);
         let stamp = self.stamp.map(|stamp| stamp.to_string());
         let is_for_stranger =
             document.attachment().is_some() && to.as_ref().is_some_and(|to| !senders.sent_first_file(to));

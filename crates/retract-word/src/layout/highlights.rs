@@ -75,7 +75,10 @@ impl Layout<'_> {
         let around = placeholders.get(placeholders.partition_point(|it| it.0.end <= token.atom));
         let is_filled =
             around.is_some_and(|(atoms, first)| atoms.start <= token.atom && self.own_token(*first).is_none());
-        Some((element, is_filled && self.map.span(token.atom).switches.on & ILLEGIBLE == 0))
+        Some((
+            element,
+            is_filled && !self.state.keeps_highlights && self.map.span(token.atom).switches.on & ILLEGIBLE == 0,
+        ))
     }
 
     /// The part of a token's properties that does not go out, which is mostly empty.

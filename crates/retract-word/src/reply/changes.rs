@@ -136,6 +136,7 @@ impl Comparer<'_> {
         kept.extend((0..).zip(&offsets).filter_map(|(old, new)| Some((old, (*new)?))));
         let follow =
             |at: u32| kept[..kept.partition_point(|it: &(u32, u32)| it.0 < at)].last().map_or(0, |it| it.1 + 1);
+        result.keeps_highlights = base.keeps_highlights;
         result.moved = base.moved.iter().map(|it| follow(it.start)..follow(it.end)).chain(moved).collect();
         // A line that they add behind a moved one is no part of that, and one that they add before it is not its first.
         let start = |at: u32| kept.get(kept.partition_point(|it| it.0 < at)).map_or(result.chars(), |it| it.1);

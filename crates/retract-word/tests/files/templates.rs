@@ -41,6 +41,15 @@ fn a_filled_placeholder_loses_its_highlight_and_any_other_shows() {
 }
 
 #[test]
+fn a_highlight_that_an_earlier_release_sent_is_no_change_of_theirs() {
+    let now = Draft::of(&File::new(&p(&lit("[Amount]")))).replace("[Amount]", "$500");
+    let (mut state, returned) = (now.state(), open(&File::new(&p(&lit("$500"))).pack()).unwrap());
+    assert_eq!(compare(&now.opened.map, &state, &returned).not_applied.len(), 1);
+    state.keeps_highlights = true;
+    assert_eq!(compare(&now.opened.map, &state, &returned).not_applied, []);
+}
+
+#[test]
 fn a_citation_does_not_mean_a_step_of_the_help_page() {
     let draft = |citation: &str| {
         let body = [item(2, 0, "Read."), item(2, 0, "Sign."), item(1, 0, "Fees are due."), item(1, 0, citation)];
