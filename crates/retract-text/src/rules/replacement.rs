@@ -548,9 +548,9 @@ impl<'a> Site<'a> {
                 return false;
             }
         }
-        // Within a sentence, two runs that each took one neighbour have left the place between those.
+        // Two runs that each took one neighbour, of words or of a whole sentence, have left the place between those.
         let own = deleters.iter().filter(|op| self.sight.is_own(op.chain)).count();
-        own > 0 && (at_edge != [false; 2] || own == deleters.len())
+        own > 0 && (at_edge[0] != at_edge[1] || own == deleters.len())
     }
 
     /// Whether the original is letters of a value whose others nobody has deleted. Those would return without them.
