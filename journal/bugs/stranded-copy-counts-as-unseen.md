@@ -12,8 +12,13 @@ The tester of the core found the first, and the drills `copies_of_steps` and `co
 
 **Cost.** Nothing in a document without copies. No stored change reads differently, but a peer of e710879b judges as before.
 
-**Still open.** A step can make an earlier restore or take-back count again which had seen only one copy. A server then cancels the other in a change of its own. The text is right a moment later, but the step's preview and `changed` leave that out
-(`an_undo_says_changed_although_a_stranded_copy_goes_only_after_it`). `turned_by` would find such copies beforehand. It was not built: every take-back, restore, undo and preview would have to ask it, and tell whose decision comes back.
+## Two more, which the drills found
 
-The drills also found the reverse (`keys_stranded_copy_outlasts_two_restores.py`). The undo of a restore lifts only the copy that it had seen. A second restore still holds the other, so a server seems to cancel the first again. That cause is read from the code.
-The undo would have to lift every copy, but not one that gave way. It was found too late to build and try that.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After two restores, the undo of the first did not bring a revert back. | It lifted the copy that it had seen. The second restore still held the other, so a server took the first for late and cancelled it again. | A copy is not late if someone has lifted it who knew of that decision (`is_lifted_since`). Lifting every copy instead would have to tell which had given way. |
+| An undo said `changed: false`, and the text changed a moment later. | It let a restore count again that had seen one copy, and a server cancelled the other in a change of its own. | An undo, a take-back and the revert of a restore suppose their levels, and cancel the copies that would become late (`copies_outdated_by`). |
+
+**Tests.** `keys_stranded_copy_outlasts_two_restores.py` and `an_undo_takes_along_a_stranded_copy_that_it_outdates`.
+
+**Cost.** In a document with copies, a step that names other steps is supposed once more.

@@ -2,8 +2,6 @@
 The undo of her first restore then leaves the reverted run in the text. The control leaves the stranded try out.
 """
 
-# open: stranded-copy
-
 import time
 
 from _known import cluster, cut, give_up, heal, settle, text, until

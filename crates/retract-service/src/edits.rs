@@ -281,7 +281,8 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
         Ok(Reply(status, EditReply { kept, ..receipt }))
     };
     if let Some(first) = handle.earlier_try(key, wait).await? {
-        return receipt(Outcome::repeat(first)).await;
+        // That of a restore is a step, and its receipt names the leading copy.
+        return receipt(Outcome { is_copied: true, ..Outcome::repeat(first) }).await;
     }
     handle.await_version(&last.into(), wait).await?;
     if first == last && handle.read(|document| Ok(document.is_restore(first.run))).await? {

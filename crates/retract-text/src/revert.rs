@@ -8,6 +8,7 @@ use crate::history::Level;
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::review::Decision;
+use crate::runs::is_edit;
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
     Size, Spot, Version, Written,
@@ -59,7 +60,8 @@ impl Document {
         choices: &Choices,
         by: Option<&Signature>,
     ) -> Result<Planned, Error> {
-        let (mut targets, [cancelled, mut found]) = (self.select(selection)?, self.cancelled_and_found(selection));
+        let (mut targets, [mut cancelled, mut found]) = (self.select(selection)?, self.cancelled_and_found(selection));
+        cancelled.extend(self.copies_outdated_by(&cancelled));
         if matches!(selection, Selection::Author(_) | Selection::Unaccepted(_)) {
             // What is left of a run may be just what another revert holds.
             targets.retain(|target| {
@@ -533,6 +535,18 @@ impl View<'_> {
         Ops::normalize(edits)
     }
 
+    /// Those that a reviewer sees as its edits, also if one changed nothing or was a Ctrl-Z. A span that lacks any is a part.
+    pub(crate) fn steps_in(&self, target: &Target) -> SmallVec<[Ops; 1]> {
+        let (history, mut edits) = (self.history, Vec::new());
+        for Ops { chain, start, end } in history.target_ops(target) {
+            history.chain(chain).each_stroke(start..end, |stroke, ops| {
+                let counts = is_edit(history.chain(chain), stroke) && !history.is_aside(Op { chain, seq: ops.start });
+                edits.extend(counts.then_some(Ops { chain, start: ops.start, end: ops.end }));
+            });
+        }
+        Ops::normalize(edits)
+    }
+
     /// The ends that a revert noted for its span.
     fn noted_span(&self, revert: Op) -> SmallVec<[Op; 2]> {
         let (history, mut ends) = (self.history, SmallVec::new());
@@ -570,7 +584,9 @@ impl View<'_> {
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
-                let counts = |op| has_raced(op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
+                let is_part = || same_edits && self.steps_in(others) != self.steps_in(named);
+                let is_own_revert = |op| (is_open && is_later(op)) || is_left(op) || is_part();
+                let counts = |op| has_raced(op) || (is_span(op) && !is_own_revert(op));
                 let is_restore = |op: Op| history.is_restore(self.first_decision(history.chain(op.chain).run));
                 let same = writes.filter(|&&(op, level)| {
                     level % 2 == 1 && alike(op) && counts(op) && is_restore(op) == is_restore(own)

@@ -298,7 +298,7 @@ impl Document {
 }
 
 /// Whether a stroke's operations are edits, and not the opening or the close of their run.
-fn is_edit(chain: &Chain, stroke: &Stroke) -> bool {
+pub(crate) fn is_edit(chain: &Chain, stroke: &Stroke) -> bool {
     match stroke.body {
         Body::General { .. } if stroke.seq == 0 => chain.chars_before(1) > 0,
         Body::General { start, end, .. } => {

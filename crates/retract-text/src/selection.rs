@@ -172,8 +172,8 @@ impl Document {
         }
         let mut standing =
             run.targets.iter().copied().filter(is_odd).map(|it| self.history.targets[it as usize].clone());
-        let edits = std::cell::LazyCell::new(|| view.edits_in(&target));
-        let same = standing.find(|other| !edits.is_empty() && view.edits_in(other) == *edits);
+        let edits = std::cell::LazyCell::new(|| view.steps_in(&target));
+        let same = standing.find(|other| !edits.is_empty() && view.steps_in(other) == *edits);
         same.unwrap_or(target)
     }
 

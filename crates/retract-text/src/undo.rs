@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::Role;
-use crate::checkout::{Standing, View};
+use crate::checkout::{Standing, View, Watch};
 use crate::history::Level;
 use crate::local::{Effect, Link, Op, Operation, RunIx, Target};
 use crate::review::meter::affords;
@@ -63,7 +63,7 @@ impl Document {
     /// Cancels a copy that still has some effect, although another has been undone. That undo had not seen it. The same
     /// goes for a restore that the revert of its run had not seen.
     pub fn cancel_late_copy(&mut self) -> Option<Written> {
-        let (late, undo) = self.view().late_copy().or_else(|| self.late_restore())?;
+        let (late, undo) = self.view().late_copies().first().copied().or_else(|| self.late_restore())?;
         let signature = self.signature(undo)?.clone();
         self.cancel(late, &signature, None).ok()
     }
@@ -142,7 +142,25 @@ impl Document {
             let target = self.history.intern(Target::whole(copy));
             all.extend((!places.contains_key(&target)).then(|| (target, self.history.next_level(target, true))));
         }
+        all.extend(self.copies_outdated_by(&all));
         Ok(all)
+    }
+
+    /// Some levels can let a decision count again that had seen only one copy of a step. These cancel the others.
+    pub(crate) fn copies_outdated_by(&mut self, levels: &[Level]) -> Vec<Level> {
+        let history = &self.history;
+        if history.copies.is_empty() || levels.iter().all(|&(target, _)| history.step_named(target).is_none()) {
+            return Vec::new();
+        }
+        let before = self.view().late_copies();
+        self.present.suppose_levels(&self.history, levels, &mut Watch::Nothing);
+        let mut late = BTreeSet::from_iter(self.view().late_copies().into_iter().map(|(copy, _)| copy));
+        self.present.suppose_levels(&self.history, &[], &mut Watch::Nothing);
+        late.retain(|copy| before.iter().all(|(known, _)| known != copy));
+        let steps = Vec::from_iter(late.into_iter().filter_map(|copy| self.view().find_revert(copy).ok()));
+        let targets = Vec::from_iter(steps.into_iter().map(|step| self.history.intern(Target::whole(step))));
+        let unnamed = targets.into_iter().filter(|&target| levels.iter().all(|&(named, _)| named != target));
+        unnamed.map(|target| (target, self.history.next_level(target, true))).collect()
     }
 
     fn repairs_undoing(&mut self, revert: RunId, levels: &[Level]) -> Result<Vec<Operation<'static>>, Error> {
@@ -224,8 +242,16 @@ impl View<'_> {
         copies.filter(|&it| self.counts(history, history.opening(it))).collect()
     }
 
-    /// With the undo, the take-back or the restore that has ended another copy.
-    fn late_copy(&self) -> Option<(RunId, RunId)> {
+    /// Whether a step has been brought back by someone who knew of a decision against it or against a copy of it.
+    fn is_lifted_since(&self, step: RunId, decision: Op) -> bool {
+        let history = self.history;
+        let target = self.find_revert(step).ok().and_then(|step| history.step_target(history.opening(step)));
+        let mut writes = target.into_iter().flat_map(|target| &history.uses(target).levels);
+        writes.any(|&(op, level)| level % 2 == 0 && self.counts(history, op) && history.saw(op, decision))
+    }
+
+    /// Each with the undo, the take-back or the restore that has ended another copy.
+    fn late_copies(&self) -> Vec<(RunId, RunId)> {
         let history = self.history;
         let counts = |name: &RunId| self.find_revert(*name).is_ok_and(|it| self.counts(history, history.opening(it)));
         let undos = LazyCell::new(|| {
@@ -240,8 +266,7 @@ impl View<'_> {
             undos
         });
         let step_of = |change| self.find_revert(history.run_of(history.graph.op(change).chain).id).ok();
-        history.copies.values().find_map(|carriers| {
-            let copies = self.copies_of_step(carriers.iter().find_map(|&(change, _)| step_of(change))?);
+        let late_among = |copies: Vec<RunId>| {
             // Undos of any copies are one decision, and so are the undos of those.
             let mut seen = FxHashSet::default();
             let next = |steps: &Vec<RunId>| {
@@ -249,18 +274,22 @@ impl View<'_> {
                 Some(Vec::from_iter(all.filter(|it| counts(it) && seen.insert(*it)))).filter(|it| !it.is_empty())
             };
             let line = Vec::from_iter(std::iter::successors(Some(copies), next));
-            let taken_back_by = |copy: &RunId| {
-                let copy = self.find_revert(*copy).ok()?;
-                let mut holders = self.holding(history.step_target(history.opening(copy))?);
-                holders.find_map(|op| self.decision_against(history.find_run(history.run_of(op.chain).id).ok()?, copy))
+            let taken_back_by = |copy: RunId, late: RunId| {
+                let copy = self.find_revert(copy).ok()?;
+                let holders = self.holding(history.step_target(history.opening(copy))?);
+                let mut standing = holders.filter(|&op| !self.is_lifted_since(late, op));
+                standing.find_map(|op| self.decision_against(history.chain(op.chain).run, copy))
             };
             let undo = line.last().filter(|_| line.len().is_multiple_of(2)).map(|undos| undos[0]);
-            let undo = undo.or_else(|| line[0].iter().find_map(taken_back_by))?;
-            let is_late = |copy: &&RunId| {
-                !undos.contains_key(copy) && counts(copy) && self.find_revert(**copy).is_ok_and(|it| self.tells(it))
+            let with_cause = |&late: &RunId| {
+                (!undos.contains_key(&late) && counts(&late)).then_some(())?;
+                let cause = undo.or_else(|| line[0].iter().find_map(|&copy| taken_back_by(copy, late)))?;
+                self.tells(self.find_revert(late).ok()?).then_some((late, cause))
             };
-            Some((*line[0].iter().find(is_late)?, undo))
-        })
+            Vec::from_iter(line[0].iter().filter_map(with_cause))
+        };
+        let steps = history.copies.values().filter_map(|carriers| carriers.iter().find_map(|&(it, _)| step_of(it)));
+        steps.flat_map(|step| late_among(self.copies_of_step(step))).collect()
     }
 
     /// Whether a step that counts can make a difference: it is a settlement, or no other has passed one of its levels.

@@ -146,10 +146,9 @@ fn the_redo_of_a_take_back_or_a_restore_cancels_every_copy_of_a_revert() {
     }
 }
 
-/// The undo lets the first restore count again, which had seen only the retry. A server then cancels the stranded copy.
+/// The undo lets the first restore count again, which had seen only the retry. So it cancels the stranded copy too.
 #[test]
-#[should_panic = "open: the cancellation is a change of its own"]
-fn an_undo_says_changed_although_a_stranded_copy_goes_only_after_it() {
+fn an_undo_takes_along_a_stranded_copy_that_it_outdates() {
     play(async |sim, ada| {
         let (doc, _) = terms(ada).await;
         let request = keyed(doc, "/reverts", "k", json!({"run": edited(sim, doc).await.run}));
@@ -166,7 +165,7 @@ fn an_undo_says_changed_although_a_stranded_copy_goes_only_after_it() {
         let receipt = undo(ada, 1, doc, &step).await;
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, [EDITED; 3]);
-        assert_eq!(receipt["changed"], true, "open: the cancellation is a change of its own");
+        assert_eq!(receipt["changed"], true);
     });
 }
 

@@ -78,3 +78,18 @@ fn one_undo_lifts_concurrent_reverts_of_a_span_whose_edits_arrived_in_different_
         assert_eq!(replica.text(), "W X Y Z");
     }
 }
+
+#[test]
+fn a_span_that_lacks_an_edit_without_effect_is_a_part_of_its_run() {
+    for is_span_first in [true, false] {
+        let mut document = created("Pay in 30 days.");
+        let run = document.start("agent");
+        document.splice(run, 0, 0, "");
+        let edit = document.splice(run, 7, 2, "60").id;
+        let mut selections = [Selection::Span { first: edit, last: edit }, Selection::Runs(vec![run])];
+        selections.rotate_left(usize::from(!is_span_first));
+        let [_, second] = selections.map(|it| document.revert(&it, &fresh("ana"), None).unwrap().id.run);
+        document.bring_back(second);
+        assert_eq!(document.text(), "Pay in 30 days.", "{is_span_first}");
+    }
+}
