@@ -1,7 +1,7 @@
 //! Finds lines that may have been moved over each other, although the redline shows each as changed in its place.
 //!
-//! The sign is a line that reads more like what another line has lost than like its own earlier self. That only raises a
-//! question, and never decides what is taken back.
+//! The sign is a line that reads more like what another line has lost than like its own earlier self, or two lines that
+//! are like none. That only raises a question, and never decides what is taken back.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
@@ -35,8 +35,10 @@ pub fn of(text: &Text, passages: &[Passage], selected: &[usize]) -> Vec<usize> {
     let is_selected = |it: &Changed| it.passages.clone().any(|index| selected.binary_search(&index).is_ok());
     let (inside, outside): (Vec<_>, Vec<_>) = changed_lines(text, passages).partition(is_selected);
     let mut budget = MOST_COMPARED;
+    let is_rewritten = inside.iter().any(|own| own.is_rewritten(&mut budget));
     let mut is_related = |other: &Changed| {
-        inside.iter().any(|own| own.has_line_of(other, &mut budget) || other.has_line_of(own, &mut budget))
+        (is_rewritten && other.is_rewritten(&mut budget))
+            || inside.iter().any(|own| own.has_line_of(other, &mut budget) || other.has_line_of(own, &mut budget))
     };
     outside.into_iter().filter(|it| is_related(it)).flat_map(|it| it.passages).collect()
 }
@@ -84,20 +86,34 @@ fn distance(mut one: &[u64], mut other: &[u64]) -> usize {
     apart + one.len() + other.len()
 }
 
+/// The same, while a budget of words lasts.
+fn apart(one: &Words, other: &Words, budget: &mut usize) -> Option<usize> {
+    *budget = budget.checked_sub(one.len() + other.len())?;
+    Some(distance(one, other))
+}
+
 impl Changed {
+    /// Whether one of its old lines has lost more than a phrase and a third of its words, and other words have come. Its
+    /// wording then cannot tell whether it is still in its place.
+    fn is_rewritten(&self, budget: &mut usize) -> bool {
+        let mut has_gone = |line: &Words, others: &[Words]| {
+            let lost = |other: &Words| Some((apart(line, other, budget)? + line.len() - other.len()) / 2);
+            let least = others.iter().map(lost).min().flatten().unwrap_or(line.len());
+            least > LONGEST_PHRASE && 3 * least > line.len()
+        };
+        self.old.iter().any(|old| has_gone(old, &self.new)) && self.new.iter().any(|new| has_gone(new, &self.old))
+    }
+
     /// Whether one of its lines is much like an old line of another, and each is nearer to that than to its own.
     /// If the other has lost a line, it is enough to be as near, with a phrase changed.
     fn has_line_of(&self, other: &Self, budget: &mut usize) -> bool {
-        let mut apart = |one: &Words, another: &Words| {
-            *budget = budget.checked_sub(one.len() + another.len())?;
-            Some(distance(one, another))
-        };
+        let mut apart = |one: &Words, another: &Words| apart(one, another, budget);
         let has_left = other.old.len() > other.new.len();
         let mut is_same = |new: &Words, old: &Words| {
             let (between, total) = (apart(new, old)?, new.len() + old.len());
             let only_differs_in_length = between == new.len().abs_diff(old.len());
             let phrase = if has_left || only_differs_in_length { (2 * LONGEST_PHRASE).min(total / 3) } else { 0 };
-            let mut is_nearest = between <= phrase || 10 * between < total;
+            let mut is_nearest = between <= phrase || 3 * between <= total;
             let own = self.old.iter().map(|own| (new, own)).chain(other.new.iter().map(|own| (old, own)));
             for (line, own) in own {
                 if !is_nearest {

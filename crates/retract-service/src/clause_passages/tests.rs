@@ -294,13 +294,16 @@ fn bodies(text: &str) -> Vec<&str> {
 
 #[test]
 fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
-    let (mut all, mut asked, mut in_place, mut asked_in_place, mut alike) = (0, 0, 0, 0, 0);
+    let (mut all, mut asked, mut in_place, mut asked_in_place) = (0, 0, 0, 0);
     for seed in 0..1_000 {
         let [old, new] = drafting(seed);
         let (before, after) = (spell(&old), spell(&new));
         let names =
             |sections: &Sections| Vec::from_iter(sections.iter().map(|it| Vec::from_iter(it.iter().map(|it| it.0))));
-        let is_in_place = names(&old) == names(&new);
+        // Two lines with wholly new words are the very same request as a line that was moved over another and reworded.
+        let is_new = |(was, now): &(&(usize, String), &(usize, String))| was != now && !now.1.contains(" in 203");
+        let rewritten = old.iter().flatten().zip(new.iter().flatten()).filter(is_new).count();
+        let is_in_place = names(&old) == names(&new) && rewritten < 2;
         for (n, m, (name, words)) in (1..).zip(&new).flat_map(|(n, it)| (1..).zip(it).map(move |(m, it)| (n, m, it))) {
             let was = old.iter().flatten().find(|it| it.0 == *name).map(|it| &it.1);
             if was == Some(words) {
@@ -314,21 +317,11 @@ fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
             (in_place, asked_in_place) =
                 (in_place + usize::from(is_in_place), asked_in_place + is_asked * usize::from(is_in_place));
             let Outcome::Taken(got) = got else { continue };
-            // New words in a line's old place are the very same request as its rewrite. Then that line comes back.
-            let stood = old[n - 1].get(m - 1).map(|it| after.replace(words, &it.1));
-            let is_alike =
-                bodies(&got) != bodies(&wanted) && stood.as_ref() == Some(&got) && !words.contains(" in 203");
-            alike += usize::from(is_alike);
-            assert!(
-                is_alike || bodies(&got) == bodies(&wanted),
-                "seed {seed}, clause {n}.{m}: {before}\n{after}\n{got}"
-            );
+            assert_eq!(bodies(&got), bodies(&wanted), "seed {seed}, clause {n}.{m}: {before}\n{after}\n{got}");
         }
     }
-    println!(
-        "{all} clauses: {asked} asked, {alike} alike; {asked_in_place} of {in_place} asked where all lines stayed"
-    );
-    assert!(asked_in_place * 100 < in_place && alike * 200 < all);
+    println!("{all} clauses: {asked} asked; {asked_in_place} of {in_place} asked where all lines plainly stayed");
+    assert!(asked_in_place * 100 < in_place);
 }
 
 #[test]
@@ -349,6 +342,12 @@ fn a_line_that_was_moved_over_a_like_one_is_asked_about() {
     for [old, new] in [over_a_phrase, exchanged] {
         let got = taken_back(&old, &new, "1.1").unwrap();
         assert!(matches!(got, Outcome::Asked(_)) && got.allows(|it| it == old), "{got:?}");
+    }
+    let fresh = "1.1 Nobody waives a right by delay.\n";
+    let moved_on = text(fresh, "2.2 Each invoice falls due a month after it is sent.\n");
+    let old = text(&line("1.1", "Buyer", pay, ""), &line("2.2", "Agent", store, ""));
+    for clause in ["1.1", "2.2"] {
+        assert!(matches!(taken_back(&old, &moved_on, clause).unwrap(), Outcome::Asked(_)));
     }
     let mirrors = text(&line("1.1", "Buyer", pay, ""), &line("2.2", "Agent", pay, ""));
     let got = taken_back(&mirrors, &mirrors.replace("thirty", "sixty"), "1.1").unwrap();
