@@ -14,4 +14,4 @@ or a cut-off typist's later words would go too. Taking back the request's run ca
 **Measured.** 600 random histories on three replicas, with forks, moves, choices, settlements and undos, and six restores in each: all but one gave the version's text, were undone and redone exactly, and equalled a twin.
 The oracle of those tests did not know that a step can be cancelled, and now does.
 
-**Open.** The one: an edit of a pasted copy that raced the deletion of its original vetoes that move, and a veto counts for good. [Writing the move again](bugs/restore-of-a-vetoed-move.md) was tried, and was worse.
+**The one** was an edit of a pasted copy that raced the deletion of its original vetoes that move, and a veto counts for good. The restore now [does its work with marks](bugs/restore-of-a-vetoed-move.md).

@@ -16,5 +16,5 @@
 - **It caused one.** `original` kept line ends that then went back with their move, and stood first in the text. It now keeps none beyond such a move's edge. The test is `revert_of_a_move_puts_blank_lines_first.py`.
 - **It missed the other order,** in which the move comes after the edit that is taken back. The move takes the ends before its lines, and leaves their own to the paragraph before.
   If a revert hides those, the repair now keeps them (`a_new_paragraphs_end_stays_if_a_move_to_the_end_has_left_it_to_another`). Blank lines can be left at the end.
-- **Open.** If the move took one of a run's line ends, that run's revert takes a blank line. If the ends that it left go back with an earlier move, two clauses are joined, as in e710879b, and nothing hidden could part them.
-  The test is `revert_after_a_move_of_the_last_clause_joins_two.py`. Such a move should take its own ends, and write and delete the difference as a paste does. That was not tried.
+- **Fixed later.** If the move took one of a run's line ends, that run's revert takes a blank line. If the ends that it left go back with an earlier move, two clauses are joined, as in e710879b, and nothing hidden could part them.
+  The test is `revert_after_a_move_of_the_last_clause_joins_two.py`. Such a move now [takes its own ends](../the-last-line.md).

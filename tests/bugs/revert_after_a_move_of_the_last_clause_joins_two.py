@@ -4,8 +4,6 @@ line, as in `3. Both keep records. 4. Both sign here.`, or takes the blank line 
 In the controls a clause 5 stays last.
 """
 
-# open: last-paragraph-leads-with-its-ends
-
 import re
 
 from _known import cluster, give_up, text

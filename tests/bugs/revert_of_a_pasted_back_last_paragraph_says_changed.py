@@ -1,8 +1,6 @@
 """Lee cuts the last paragraph and pastes it back. The revert of that says `changed: true`, and the text is the same.
 In the control the paragraph is not the last."""
 
-# open: fixes3-10
-
 from _by_hand import ADA, a, move_by_hand
 from _known import give_up, text
 from _peers import new, ok, verdict

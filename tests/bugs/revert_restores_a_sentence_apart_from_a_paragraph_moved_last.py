@@ -2,8 +2,6 @@
 The revert restores the sentence at the old place, as a paragraph that begins with a space, and reports nothing.
 In the control another paragraph stays last."""
 
-# open: fixes3-9
-
 from _by_hand import ADA, BOT, a, edit, move_by_hand
 from _known import give_up, text
 from _peers import new, ok, verdict

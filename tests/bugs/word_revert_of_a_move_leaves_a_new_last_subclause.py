@@ -1,8 +1,6 @@
 """An agent moves a clause, and Lee adds a last sub-clause to it. The revert of the move takes the clause back, and leaves
 the sub-clause under another clause, with an empty report. One list only. In the control Lee adds it in the middle."""
 
-# open: fixes3-5
-
 from _lists import BOT, LEE, edit, move, part
 from _peers import verdict
 from _word import Doc, control, word_file

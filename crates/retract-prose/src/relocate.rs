@@ -110,7 +110,8 @@ fn paragraph_edge(text: &str, clauses: &[Clause], (moved, gap): (&Bytes, &str), 
 }
 
 /// One move wherever the blank space at both places allows it. Otherwise the gap is written on the passage's other side
-/// before the move, and deleted after it. Both edits then lie in the moved text, and are taken back with it.
+/// before the move, and deleted after it. Both edits then lie in the moved text, and are taken back with it. Between the
+/// first line and the last, it is the last that gets the ends which it lacks, so that no line is parted from its own.
 fn moves(text: &str, passage: Bytes, gap: &str, side: Side, place: usize) -> Vec<Difference> {
     let mut ruler = Ruler::new(text);
     let mut step = |range: Bytes, to: usize| {
@@ -126,6 +127,20 @@ fn moves(text: &str, passage: Bytes, gap: &str, side: Side, place: usize) -> Vec
     if let Some((range, to)) = trailing.clone().zip(for_trailing).or(leading.clone().zip(for_leading)) {
         let (at, len, to) = step(range, to);
         return vec![Difference::Move { at, len, to }];
+    }
+    let tail = &text[passage.end.max(place)..];
+    if let Some(missing) = gap.strip_prefix(tail).filter(|it| it.starts_with(is_line_end)) {
+        let (at, len, to) = step(trailing.clone().unwrap_or(passage.start..text.len()), place);
+        let (end, more) = (text.chars().count(), missing.chars().count());
+        return vec![
+            Difference::Restyle(Splice { at: end, delete: 0, insert: missing.into() }),
+            if to > at {
+                Difference::Move { at, len, to: end + more }
+            } else {
+                Difference::Move { at, len: len + more, to }
+            },
+            Difference::Restyle(Splice { at: end, delete: more, insert: String::new() }),
+        ];
     }
     let (at, len, to) = step(trailing.or(leading).expect("the gap is on one side"), place);
     let (blank, gap) = (gap.to_owned(), gap.chars().count());

@@ -4,6 +4,8 @@
 
 use std::sync::Arc;
 
+use retract_prose::Rank;
+
 use crate::Document;
 use crate::change::Role;
 use crate::checkout::{Likeness, View};
@@ -18,6 +20,8 @@ pub struct Edges {
     pub sections: Vec<u32>,
     /// Each line end, with a number that paragraphs of one style, level and place share.
     pub looks: Vec<(u32, u32)>,
+    /// The ends of headings and of the items of lists.
+    pub ranks: Vec<(u32, Rank)>,
     /// The attribute that the runs of returned files write. Their paragraphs have looks of their own.
     pub outside: &'static str,
 }
@@ -32,16 +36,21 @@ impl Document {
     }
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    pub(crate) fn likeness(self) -> Likeness<'a> {
+        let (history, outside) = (self.history, self.history.edges.as_deref().map_or("", |it| it.outside));
+        let writes = history.earlier_attributes.get(outside).into_iter().flatten();
+        let outside = Vec::from_iter(writes.chain(history.latest_attributes.get(outside)).map(|&((_, run), _)| run));
+        Likeness::new(self, &outside)
+    }
+
     /// Whether two line ends are known to give their paragraphs the same look.
     pub(crate) fn look_alike(self, ends: [Slot; 2]) -> bool {
         let history = self.history;
-        let Some(Edges { looks, outside, .. }) = history.edges.as_deref() else {
+        let Some(Edges { looks, .. }) = history.edges.as_deref() else {
             return history.attachment().is_none();
         };
-        let writes = history.earlier_attributes.get(*outside).into_iter().flatten();
-        let outside = Vec::from_iter(writes.chain(history.latest_attributes.get(*outside)).map(|&((_, run), _)| run));
-        let mut likeness = Likeness::new(self, &outside);
+        let mut likeness = self.likeness();
         let [one, other] = ends.map(|end| likeness.paragraph_of(end));
         let look = |source: Option<Slot>| {
             let Slot { n, .. } = source.filter(|it| history.run_of(it.chain).opening.role == Role::Import)?;

@@ -99,9 +99,13 @@ impl Document {
         let (first, base) = (Op { chain: footing.path.chain, seq: footing.path.seq }, self.base(footing));
         let splice = base.only_splice(edit).filter(|_| edit.key.is_none()).map(|splice| (splice, base.around(&splice)));
         let write = |mut draft: Draft| {
-            for (index, &step) in edit.steps.iter().enumerate() {
-                let step = draft.view().in_scalars(step, edit.unit);
-                rules::write(&mut draft, step, index + 1 == edit.steps.len());
+            let mut steps = edit.steps;
+            while let [step, rest @ ..] = steps {
+                steps = rules::write_padded_move(&mut draft, steps, edit.unit).unwrap_or_else(|| {
+                    let step = draft.view().in_scalars(*step, edit.unit);
+                    rules::write(&mut draft, step, rest.is_empty());
+                    rest
+                });
             }
             draft.seal(|view| {
                 let is_plain = splice.is_some_and(|(splice, around)| {

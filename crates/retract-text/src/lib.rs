@@ -53,6 +53,7 @@ mod own_edits;
 mod own_undo;
 mod pool;
 mod quota;
+mod ranks;
 mod receipts;
 mod receive;
 mod requests;
@@ -77,6 +78,7 @@ mod tracing;
 mod under_way;
 mod undo;
 mod versions;
+mod vetoed;
 mod views;
 
 pub use accepting::Review;

@@ -67,6 +67,9 @@ impl Document {
             let note = document.attribute_writes(&[(&name, &restore.version.to_string())]);
             let mut operations = document.taking_back(&interval);
             operations[0].effects.extend(note.effects);
+            if !interval.is_partial {
+                document.reverse_vetoes((&restore.version, &interval), signature, &mut operations)?;
+            }
             document.open_on(Role::Revert, signature, &operations, key, interval.parents)
         })
     }
@@ -215,26 +218,32 @@ impl Document {
         let (mut first, mut second) = (Operation::raising(&turned), Operation::raising(&found));
         first.effects.extend(found_in_part);
         second.effects.extend(releases);
-        second
-            .effects
-            .extend((*is_partial || self.vetoes_older_move(edits)).then_some(Effect::Number(Link::Adjusted, 0)));
+        second.effects.extend(is_partial.then_some(Effect::Number(Link::Adjusted, 0)));
         [first].into_iter().chain(Some(second).filter(|it| !it.effects.is_empty())).collect()
     }
 
-    /// Whether some edits have turned an older move into a copy and a deletion, which nothing can reverse.
-    fn vetoes_older_move(&self, edits: &[Ops]) -> bool {
-        let (history, taken, mut any) = (&self.history, OpSet::new(&self.history, edits.iter().copied()), false);
-        let restates = |effect: &Effect| matches!(effect, Effect::Target(Link::Restates, _));
-        for &Ops { chain, start, end } in edits {
-            history.chain(chain).each_effect(start..end, |_, effect| {
-                if let Effect::Op(Link::Vetoes, edit) = effect {
-                    any |= history
-                        .needing(edit.into())
-                        .any(|op| !taken.holds(op) && history.effects(op).iter().any(restates));
-                }
-            });
+    /// Adds what a restore needs for older operations that its edits have vetoed. That is rare, so it is tried on a copy.
+    fn reverse_vetoes(
+        &mut self,
+        (version, interval): (&Version, &Interval),
+        by: &Signature,
+        operations: &mut Vec<Operation<'static>>,
+    ) -> Result<(), Error> {
+        let ended = self.history.vetoed_by(&interval.edits);
+        if ended.is_empty() {
+            return Ok(());
         }
-        any
+        let (text, repairs) = self.at(version, |view| (view.text(), view.in_place_of_all(ended)))?;
+        for added in [Vec::new(), repairs] {
+            let (mut trial, all) = (self.clone(), [&operations[..], &added].concat());
+            let written = trial.open_on(Role::Revert, by, &all, None, interval.parents.clone())?;
+            if trial.text_at(&written.id.into())? == text {
+                *operations = all;
+                return Ok(());
+            }
+        }
+        operations.push(Operation::with([Effect::Number(Link::Adjusted, 0)]));
+        Ok(())
     }
 
     /// Those of some edits that restate an older one, as a paste does its cut. A revert would not end that.

@@ -55,6 +55,10 @@ pub trait Engine {
     fn places(&self, _peer: Peer) -> Option<Vec<Kept>> {
         None
     }
+    /// The texts that a review's report marks `beside`.
+    fn beside(&self, _peer: Peer, _review: ChangeNo) -> Vec<String> {
+        Vec::new()
+    }
     /// The stretches that are marked `merged`.
     fn merged(&self, peer: Peer) -> Vec<Range<usize>>;
     /// The whole text that a revert would leave, or `None` if none of its passages is contested.

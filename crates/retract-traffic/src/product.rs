@@ -202,6 +202,11 @@ impl Engine for Product {
         Some(entries(self.replicas[peer].places()))
     }
 
+    fn beside(&self, peer: Peer, review: ChangeNo) -> Vec<String> {
+        let check = self.replicas[peer].report(self.made[review].id.run).into_iter().flat_map(|it| it.check);
+        check.filter(|it| it.why == text::Why::Beside).map(|it| it.text).collect()
+    }
+
     fn merged(&self, peer: Peer) -> Vec<Range<usize>> {
         let merged = self.replicas[peer].places().check.into_iter().filter(|it| it.why == text::Why::Merged);
         merged.map(|it| it.at.chars as usize..(it.at + it.len).chars as usize).collect()

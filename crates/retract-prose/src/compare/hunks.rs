@@ -281,6 +281,10 @@ fn share_out(
     let (cut, first, last) = match own.len() {
         _ if single.is_empty() => (single.start, first.start..first.start, last.end..last.end),
         1 if firsts.len() == 1 && !first.is_empty() => (single.end, first, last.end..last.end),
+        // Spaces at the end of the text stay with their line.
+        1 if last.is_empty() && other[first.clone()].starts_with(&text[single.clone()]) => {
+            (single.end, first.start..first.start + single.len(), last)
+        }
         _ => (own[early], first.start..firsts[early], lasts[lasts.len() - 1 - late]..last.end),
     };
     [(single.start..cut, first), (cut..single.end, last)]

@@ -14,6 +14,7 @@ pub fn learn_edges(document: &mut Document) -> Result<()> {
             flows: map.flow_ends(),
             sections: map.section_ends(),
             looks: map.looks(),
+            ranks: map.ranks(),
             outside: SOURCES,
         })
     };

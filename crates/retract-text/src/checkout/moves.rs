@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::arrangement::{Arrangement, Fate, NOBODY, Placed};
-use super::{Standing, View};
+use super::{OpSet, Standing, View};
 use crate::local::{Link, Op, Ops, Slot};
 
 #[derive(Clone, Debug)]
@@ -125,6 +125,12 @@ impl View<'_> {
     pub fn has_moved_apart(&self, left: Slot, right: Slot) -> bool {
         let markers = self.markers_between(Some(left), Some(right));
         markers.iter().any(|it| it.bounds.is_some_and(|bounds| bounds.applies && bounds.other.is_none()))
+    }
+
+    /// One marker, with no other end.
+    pub fn marker(&self, slot: Slot) -> Option<Marker> {
+        let before = self.stretch_before(self.point_before(slot), &OpSet::EMPTY).map(|it| it.slots.last());
+        self.markers_between(before, Some(slot)).pop()
     }
 
     /// The markers that are not absent between two characters, or the ends of the text.

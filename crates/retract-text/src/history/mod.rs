@@ -110,6 +110,8 @@ pub(crate) struct History {
     pub reconciling: crate::rules::Reconciling,
     pub crossings: crate::rules::Crossings,
     pub edges: Option<std::sync::Arc<crate::Edges>>,
+    /// Only on the copy that plans an edit with models.
+    pub planned_models: crate::models::Ends,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// a file or parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, std::sync::Arc<[u8]>>,

@@ -17,6 +17,7 @@ mod cues;
 mod distance;
 mod doubled;
 mod formed;
+mod headings;
 mod idle_keys;
 mod kept;
 mod lens;

@@ -67,8 +67,11 @@ impl View<'_> {
                 }
                 text + &self.slice(done..(at + len).chars as usize)
             };
-            let edits =
-                inner.iter().flat_map(|(_, edits)| *edits).copied().chain([self.history.whole_edits(one.op.into())]);
+            let edits = inner.iter().flat_map(|(_, edits)| *edits).copied();
+            // The ends that the last line lacked may have been written before its edit.
+            let first = self.history.graph.op(change.start);
+            let padding = self.history.fits_end(first).then(|| Ops::from(first));
+            let edits = edits.chain([self.history.whole_edits(one.op.into())]).chain(padding);
             all.push(Passage {
                 id: self.history.passage_id(&Ops::normalize(edits)),
                 at,

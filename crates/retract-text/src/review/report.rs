@@ -270,6 +270,7 @@ impl<'v> Findings<'v> {
         }
         check.extend(survey.scene.move_marks());
         check.extend(survey.scene.emptied_by_moves());
+        check.extend(survey.scene.under_other_headings());
         let sieve = LazyCell::new(|| Sieve::of(&survey.scene));
         for window in survey.windows.iter().take_while(|_| !is_spent()) {
             let later = survey.later_cells(window);

@@ -180,6 +180,16 @@ impl Scope {
                 if !wrote && !deleted && stretch.visible {
                     (wrote, deleted) = (true, true);
                 }
+                if view.has_moves() && is_line_end(view.history.char(stretch.slots.first())) {
+                    let fits_end = |op| view.history.fits_end(op);
+                    let mut deleters = view.marks().of_kind(stretch.marks, stretch.slots.start, MarkKind::Delete);
+                    let writer = view.history.writer(stretch.slots.first());
+                    if wrote && fits_end(writer) {
+                        (wrote, stretch.slots.end) =
+                            (false, stretch.slots.end.min(view.history.written(writer.into()).end));
+                    }
+                    deleted &= !deleters.any(|op| self.edits.holds(op) && fits_end(op));
+                }
                 let fragment = view.fragment(cursor);
                 let shown = |chars| fragment.measure(if stretch.visible { chars } else { 0 });
                 let (at, len) = (before + shown(slots.start - fragment.slots.start), shown(stretch.slots.len()));

@@ -8,7 +8,7 @@ use retract_prose::{after_doubtful_number, around_number, holds_sentence, is_lin
 use super::copies::move_to_copy;
 use super::halves::{self, Half};
 use super::pasting::paste;
-use super::{splice, turns};
+use super::{splice, text_end, turns};
 use crate::checkout::View;
 use crate::draft::Draft;
 use crate::local::Aside;
@@ -69,8 +69,10 @@ pub(super) fn complete_with_other_ends(draft: &mut Draft, splice: &Splice, may_a
     if delete > 0 || !insert.starts_with(is_line_end) || insert.trim().is_empty() {
         return false;
     }
+    if !turns::spellings(insert).any(|(_, text)| can_move(&text)) {
+        return false;
+    }
     let cut = turns::spellings(insert)
-        .filter(|(_, text)| can_move(text))
         .find_map(|(ends, text)| Some((halves::own(draft.sight(), draft.last(), true, &text)?, ends)));
     cut.is_some_and(|(cut, ends)| paste_turned(draft, cut, at, ends, may_adjust))
 }
@@ -83,6 +85,18 @@ pub(super) fn paste_turned(draft: &mut Draft, cut: Half, at: usize, ends: &str, 
         draft.turned_past = (len > 0).then(|| draft.view().slot_at(to - 1).0);
         let has_moved = paste(draft, cut, to, may_adjust);
         draft.turned_past = None;
+        return has_moved;
+    }
+    if let Some(missing) = text_end::missing(draft.sight(), at as u32, ends) {
+        text_end::pad(draft, missing, None);
+        draft.turned_past = Some(draft.view().slot_at(to - 1).0);
+        let has_moved = paste(draft, cut, to, may_adjust);
+        draft.turned_past = None;
+        if has_moved {
+            text_end::trim(draft, missing)
+        } else {
+            draft.give_up(start)
+        }
         return has_moved;
     }
     // A new line is opened for the words, and their own end goes.

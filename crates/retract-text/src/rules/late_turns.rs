@@ -34,6 +34,10 @@ fn erased_ends(sight: Sight, offset: u32) -> Option<Vec<(Slot, Op)>> {
             let &(first, _) = ends.first()?;
             return (!parts_older_line(sight, offset, first)).then_some(ends);
         }
+        // The last line of a text has fewer ends to take.
+        if next.peek().is_none() {
+            continue;
+        }
         next.next_if_eq(&it.char)?;
         ends.push((
             it.slot,

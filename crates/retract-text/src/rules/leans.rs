@@ -15,7 +15,7 @@ pub(super) const CLOSES: u16 = 2;
 const LINE: u16 = 3;
 const SENTENCE: u16 = 8_000;
 pub(super) const CLOSES_PARAGRAPH: u16 = SENTENCE + 1;
-const NEXT_LINE: u16 = SENTENCE + 2;
+pub(super) const NEXT_LINE: u16 = SENTENCE + 2;
 pub(super) const STARTS: u16 = 16_000;
 
 /// So many characters before a place are enough to tell what ends there.
@@ -84,6 +84,11 @@ pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
         SENTENCE..STARTS => Grain::Sentence,
         _ => Grain::Word,
     }
+}
+
+/// Whether the move with an opening marker takes whole lines.
+pub(crate) fn moves_lines(view: View, opening: Slot) -> bool {
+    (LINE..SENTENCE).contains(&origins_of(view, opening).lean)
 }
 
 /// The markers between two characters that stand at the edge of whole lines.

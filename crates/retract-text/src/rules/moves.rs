@@ -7,7 +7,7 @@ use retract_prose::{Grain, is_line_end};
 use super::attempt::Wanted;
 use super::gaps::{leaning_after, origins_after, slot_before};
 use super::parts::Part;
-use super::{judging, leans, parts, splice, turns};
+use super::{judging, leans, parts, splice, text_end, turns};
 use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{View, takes_space_after, takes_space_before, would_touch};
@@ -25,16 +25,6 @@ pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: boo
     if range.is_empty() || (range.start..=range.end).contains(&to) {
         return;
     }
-    let sight = draft.sight();
-    let ends = turns::ends_left(sight, range.start, range.len() as u32);
-    let is_turned = turns::can_bring_own_end(sight, to, &ends);
-    let by = if is_turned { ends.chars().count() as u32 } else { 0 };
-    draft.turned_past = is_turned.then(|| draft.view().slot_at(to + by - 1).0);
-    write_as_it_is(draft, range.start + by..range.end + by, to + by, is_asked);
-    draft.turned_past = None;
-}
-
-fn write_as_it_is(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: bool) {
     let (start, at, len) = (draft.progress(), range.start, range.len());
     let (text, arrives) =
         (draft.view().slice(at as usize..range.end as usize), if to < at { to } else { to - len as u32 });
@@ -81,11 +71,40 @@ impl Plan {
         self.write(draft, MOST_PARTS.min(draft.parts_budget + 1));
     }
 
-    fn write(self, draft: &mut Draft, most_parts: usize) {
-        let Self { range, ends, to, destination: chosen, is_edit } = self;
-        if range.is_empty() || (range.start..=range.end).contains(&to) {
+    /// Lines that come with the ends before them take those after them instead.
+    fn write(mut self, draft: &mut Draft, most_parts: usize) {
+        let (Range { start, end }, sight) = (self.range.clone(), draft.sight());
+        if start >= end || (start..=end).contains(&self.to) {
             return;
         }
+        let lead = text_end::lead(sight.shown_from(start, true).take((end - start) as usize).map(|(c, ..)| c));
+        let lead = lead.unwrap_or_default();
+        let can_turn = |at| turns::can_bring_own_end(sight, at, &lead);
+        let missing = match [end, self.to].map(|at| text_end::missing(sight, at, &lead)) {
+            [Some(missing), None] if can_turn(self.to) => Some((missing, Some(start))),
+            [None, Some(missing)] if turns::ends_left(sight, start, end - start) == lead => Some((missing, None)),
+            _ => None,
+        };
+        if let Some((missing, leaving)) = missing {
+            if std::mem::take(&mut self.is_edit) {
+                draft.write(&Operation::default());
+            }
+            text_end::pad(draft, missing, leaving);
+        }
+        let (sight, turned_past) = (draft.sight(), draft.turned_past);
+        let ends = if missing.is_some() { lead.clone() } else { turns::ends_left(sight, start, end - start) };
+        if missing.is_some() || (self.destination.is_none() && turns::can_bring_own_end(sight, self.to, &ends)) {
+            let by = ends.chars().count() as u32;
+            self = Self { range: start + by..end + by, ends: None, to: self.to + by, destination: None, ..self };
+            draft.turned_past = Some(draft.view().slot_at(self.to - 1).0);
+        }
+        self.write_as_it_is(draft, most_parts);
+        draft.turned_past = turned_past;
+        missing.into_iter().for_each(|(missing, _)| text_end::trim(draft, missing));
+    }
+
+    fn write_as_it_is(self, draft: &mut Draft, most_parts: usize) {
+        let Self { range, ends, to, destination: chosen, is_edit } = self;
         draft.search_budget = draft.search_budget.saturating_sub(COST_IN_EDITS);
         let (view, len) = (draft.view(), range.len() as u32);
         let text = view.slice(range.start as usize..range.end as usize);

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use super::attempt::{Wanted, differ_in_spaces_at_most};
-use super::by_hand::ByHand;
+use super::by_hand::{ByHand, LineEnds};
 use super::cuts::is_scrap;
 use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
@@ -113,11 +113,15 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         draft.give_up(start);
         return None;
     }
-    if let Some(line) = line {
-        let ends = [pieces[0].0[0], line.end];
+    if let Some(ByHand { ends: LineEnds::After(end), .. }) = line {
+        let ends = [pieces[0].0[0], end];
         draft.turned_past = before;
         gather(draft, &[offsets(draft.view(), ends)], Some(ends), before);
         draft.turned_past = None;
+    } else if let Some(ByHand { ends: LineEnds::Before(count, above), .. }) = line {
+        let words = offsets(draft.view(), pieces[0].0);
+        let line = words.start.saturating_sub(count)..words.end;
+        gather(draft, &[line], None, Some(above));
     } else if !stays {
         let ends = (pieces.len() == 1 && staying == 0).then_some(pieces[0].0);
         gather(draft, &moving, ends, before);

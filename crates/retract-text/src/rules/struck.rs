@@ -39,6 +39,26 @@ fn is_struck(sight: Sight, line: &[Hidden]) -> bool {
     line.iter().any(|it| is_taken_word(it) && went.is_none_or(|went| stood(it, went)))
 }
 
+/// The line of a cut's `last` slot, or the next, if it has gone with the ends before it, as the last of a text does.
+fn without_own_end(sight: Sight, offset: u32, last: Slot) -> Option<Vec<Hidden>> {
+    sight
+        .shown_from(offset, true)
+        .next()
+        .is_none_or(|it| is_line_end(it.0) && !starts_line(sight, offset))
+        .then_some(())?;
+    let from = Some(sight.view.point_after(last));
+    let mut before = hidden(sight, from, false, LONGEST_PARAGRAPH).peekable();
+    let mut line = Vec::from_iter(std::iter::from_fn(|| before.next_if(|it| !ends_line(it))));
+    before.find(|it| ends_line(it) && it.state == State::Taken)?;
+    line.reverse();
+    let is_at_start = line.is_empty();
+    let after = hidden(sight, from, true, LONGEST_PARAGRAPH).skip_while(|it| is_at_start && is_line_end(it.char));
+    let mut after = after.peekable();
+    line.extend(std::iter::from_fn(|| after.next_if(|it| !ends_line(it))));
+    let has_own_end = !is_at_start && after.next().is_some_and(|it| it.state == State::Taken);
+    (!has_own_end && line.iter().any(is_taken_word)).then_some(line)
+}
+
 impl Struck {
     /// The edit took `len` slots at an offset, from `first` to `last`.
     pub fn by(sight: Sight, edit: Op, offset: u32, ((first, last), len): ((Slot, Slot), usize)) -> Option<Self> {
@@ -53,13 +73,16 @@ impl Struck {
                 break;
             }
         }
-        let end = text.iter().rposition(|it| ends_line(it) && it.state == State::Taken)?;
+        let last_line = without_own_end(sight, offset, last);
+        let Some(end) = text.iter().rposition(|it| ends_line(it) && it.state == State::Taken) else {
+            return last_line.map(|line| Self(vec![line]));
+        };
         let before = hidden(sight, from, false, reach).inspect(|it| is_whole |= ends_line(it));
         let mut all = Vec::from_iter(before.take_while(|it| !ends_line(it)));
         all.reverse();
         all.extend(&text[..=end]);
         let lines = all.split_inclusive(ends_line).skip(usize::from(!is_whole));
-        Some(Self(lines.filter(|line| is_struck(sight, line)).map(<[_]>::to_vec).collect()))
+        Some(Self(lines.filter(|line| is_struck(sight, line)).map(<[_]>::to_vec).chain(last_line).collect()))
     }
 
     pub fn claim(&self, sight: Sight, edit: Op) -> Claim {
@@ -79,7 +102,7 @@ impl Struck {
         for line in self.0.iter().take(if draft.view().has_moves() { usize::MAX } else { 0 }) {
             let (sight, end) = (draft.sight(), line[line.len() - 1].slot);
             let moves = moves_out(sight, line[0].slot, end);
-            if moves.is_empty() {
+            if moves.is_empty() || !ends_line(&line[line.len() - 1]) {
                 continue;
             }
             let mut keep = Operation::with([Aside::Pin.effect()]);

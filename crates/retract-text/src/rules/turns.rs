@@ -68,8 +68,11 @@ pub(super) fn may_share_ends(sight: Sight, splice: &Splice) -> bool {
     text.next().is_some_and(is_line_end) && (text.all(is_line_end) || !last().is_some_and(is_line_end))
 }
 
-/// Whether a key types or erases a line end before another, and so may have to be turned.
+/// Whether a key types or erases a line end before another, and so may have to be turned. So may one before hidden last lines.
 pub(super) fn is_beside_line_end(sight: Sight, key: &Splice) -> bool {
+    if key.insert.starts_with(is_line_end) && key.at as u32 == sight.view.size().chars {
+        return sight.gap_start(key.at as u32).is_some_and(|point| sight.walk(point, true).next().is_some());
+    }
     let next = sight.shown_from(key.at as u32, true).map(|(c, ..)| c);
     key.insert.chars().take(1).chain(next).take(2).take_while(|&c| is_line_end(c)).count() == 2
 }
@@ -195,15 +198,22 @@ pub(super) fn ends_left(sight: Sight, at: u32, len: u32) -> String {
             true => u32::MAX,
             false => sight.written_at(sight.view.slot_at(at + passed).0),
         };
-        ends.truncate((0..=ends.len() as u32).rev().max_by_key(claim).unwrap_or(0) as usize);
+        // Of equal ones at the end of the text, the last.
+        let is_tail = at + len + ends.len() as u32 == sight.view.size().chars;
+        let best = (0..=ends.len() as u32).rev().max_by_key(|passed| (claim(passed), is_tail.then_some(*passed)));
+        ends.truncate(best.unwrap_or(0) as usize);
     } else if parts_older_line(sight, at, sight.view.slot_at(at).0) {
         ends.clear();
     }
     String::from_iter(ends)
 }
 
-/// Whether the `end` of the line before an offset was put into the text of another run, or after it.
+/// Whether the `end` of the line before an offset was put into the text of another run, or after it. One that a move
+/// has written for the last line of a text is that line's own.
 pub(super) fn parts_older_line(sight: Sight, offset: u32, end: Slot) -> bool {
+    if sight.view.history.fits_end(sight.view.history.writer(end)) {
+        return false;
+    }
     let before = sight.shown_from(offset, false).take(LONGEST_LINE).skip_while(|&(c, ..)| is_line_end(c));
     before.take_while(|&(c, ..)| !is_line_end(c)).any(|(_, slot, _)| {
         sight.run_of(slot.chain) != sight.run_of(end.chain) && sight.written_at(slot) < sight.written_at(end)

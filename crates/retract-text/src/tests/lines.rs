@@ -6,14 +6,14 @@ use crate::local::{Effect, Link, Operation};
 use crate::{Action, Change, Choice, Choices, Document, Edit, KeptKind, OwnUndo, RunId, Selection, Splice, Step, Unit};
 
 /// Offsets, deleted lengths and new text.
-type Splices = Vec<(usize, usize, String)>;
+pub(super) type Splices = Vec<(usize, usize, String)>;
 
-fn keys(at: usize, text: &str) -> Splices {
+pub(super) fn keys(at: usize, text: &str) -> Splices {
     (at..).zip(text.chars()).map(|(at, key)| (at, 0, key.into())).collect()
 }
 
 /// Each of two servers takes the other's edits one at a time. Gives the text then, and after a revert of either run.
-fn raced(text: &str, work: [&Splices; 2]) -> [String; 3] {
+pub(super) fn raced(text: &str, work: [&Splices; 2]) -> [String; 3] {
     let mut first = created(text);
     let runs = ["ann", "bob"].map(|author| first.start(author));
     let states = [0, 1].map(|side| {
@@ -100,7 +100,7 @@ fn a_deleter_who_has_only_received_racing_words_has_not_joined_them() {
 }
 
 /// Each in a run of its own, one after the other. Gives the text after a revert of the first, which an undo must reverse.
-fn without_first(text: &str, work: &[Splices]) -> String {
+pub(super) fn without_first(text: &str, work: &[Splices]) -> String {
     let mut document = created(text);
     let runs = Vec::from_iter(work.iter().zip(["ann", "bob"]).map(|(splices, author)| {
         let run = document.start(author);
@@ -485,5 +485,5 @@ fn a_new_paragraphs_end_stays_if_a_move_to_the_end_has_left_it_to_another() {
     let steps = &[Step::Move { at: 7, len: 23, to: 50 }];
     document.edit(&Edit { run: lee, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
     document.take_back(agent);
-    assert_eq!(document.text().trim_end(), "1. Pay.\n\n3. Keep.\n\n4. Sign.\n\n2. Send.");
+    assert_eq!(document.text(), "1. Pay.\n\n3. Keep.\n\n4. Sign.\n\n2. Send.\n");
 }

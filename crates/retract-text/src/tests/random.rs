@@ -297,9 +297,8 @@ impl World {
         written.into_iter().for_each(|written| _ = self.wrote(peer, written));
     }
 
-    /// Each replica restores some versions that it has had, one after the other, and a twin does the same. False
-    /// if that meets the open case of a vetoed move.
-    fn check_restores(&mut self) -> bool {
+    /// Each replica restores some versions that it has had, one after the other, and a twin does the same.
+    fn check_restores(&mut self) {
         for peer in 0..3 {
             let (mut document, mut versions) =
                 (self.replicas[peer].document.clone(), self.replicas[peer].versions.clone());
@@ -310,9 +309,7 @@ impl World {
                     (Restore { version, base: document.version(), run: None, leave: Vec::new() }, document.clone());
                 let written = document.history.chars;
                 let change = document.restore(&restore, &self.sign(), None).unwrap().id;
-                if document.is_adjusted(&change) {
-                    return false;
-                }
+                assert!(!document.is_adjusted(&change));
                 let revert = change.run;
                 assert_eq!(document.text(), then, "a restore gives the version's text");
                 assert_eq!(document.history.chars, written, "a restore writes no character");
@@ -333,7 +330,6 @@ impl World {
                 assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
             }
         }
-        true
     }
 
     fn check_end(&mut self) {
@@ -419,15 +415,12 @@ fn random_histories_follow_the_rule_3() {
 
 #[test]
 fn restores_in_random_histories_are_exact() {
-    let is_judged = |&seed: &u64| {
-        std::panic::catch_unwind(|| played(seed).check_restores()).unwrap_or_else(|_| panic!("seed {seed} fails"))
-    };
-    assert!((0..100).filter(is_judged).count() >= 95);
+    for seed in 0..100 {
+        std::panic::catch_unwind(|| played(seed).check_restores()).unwrap_or_else(|_| panic!("seed {seed} fails"));
+    }
 }
 
-/// An open bug.
 #[test]
-#[should_panic = "a restore gives the version's text"]
 fn a_restore_reverses_an_edit_that_raced_a_move_by_copy_and_delete() {
     let mut here = created("Pay the fee in 30 days.\nEnglish law applies.\n");
     let (mover, lawyer) = (here.start("mover"), here.start("lawyer"));
@@ -440,9 +433,17 @@ fn a_restore_reverses_an_edit_that_raced_a_move_by_copy_and_delete() {
     let (version, text) = (here.version(), here.text());
     there.splice(lawyer, 60, 2, "45");
     here.pull(&there);
+    let before = here.text();
     let written = here
         .restore(&Restore { version, base: here.version(), run: None, leave: Vec::new() }, &signed("ada", 1), None)
         .unwrap();
-    assert!(here.text() == text || here.is_adjusted(&written.id), "the reply says so");
-    assert_eq!(here.text(), text, "a restore gives the version's text");
+    assert_eq!((here.text(), here.is_adjusted(&written.id)), (text, false));
+    let ids = Vec::from_iter(here.passages(mover).unwrap().into_iter().map(|passage| passage.id));
+    for selection in [Selection::Runs(vec![mover]), Selection::Passages { run: mover, ids }] {
+        let mut copy = here.clone();
+        copy.revert(&selection, &signed("ada", 2), None).unwrap();
+        assert_eq!(copy.text(), "Pay the tax in 30 days.\nEnglish law applies.\n", "the move is still its mover's");
+    }
+    here.bring_back(written.id.run);
+    assert_eq!(here.text(), before);
 }

@@ -26,6 +26,9 @@ pub struct Stories {
     /// The texts are those of Word documents: no typed numbers, and one line end after each paragraph.
     #[arg(long)]
     pub word: bool,
+    /// The last line has fewer line ends than the others, and the work begins near it.
+    #[arg(long, conflicts_with = "word")]
+    pub short_end: bool,
 }
 
 impl Stories {
@@ -33,7 +36,7 @@ impl Stories {
     pub fn flaws(&self, engine: NewEngine) -> BTreeMap<Flaw, Vec<(u64, String)>> {
         let play = |story: u64| {
             let seed = self.seed.wrapping_add(story);
-            let mut story = Story::new(engine, seed, self.word);
+            let mut story = Story::new(engine, seed, self);
             let verdict = catch_unwind(AssertUnwindSafe(|| story.play()));
             let (flaw, detail) = verdict.unwrap_or_else(|_| Err((Flaw::Crashed, "a panic".into()))).err()?;
             Some((flaw, (seed, format!("# seed {seed}\n{}   ! {flaw:?} {detail}\n", story.told))))

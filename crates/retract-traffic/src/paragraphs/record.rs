@@ -31,6 +31,8 @@ pub enum Flaw {
     NotExact,
     /// A line has more or fewer line ends after it than the others.
     Blank,
+    /// The text ends with more or fewer than it did.
+    Tail,
 }
 
 pub(super) type Verdict = Result<(), (Flaw, String)>;
@@ -47,10 +49,6 @@ pub(super) struct Sentence {
 pub(super) struct Paragraph {
     /// Each run that put it under a heading, oldest first. `None` if that is open to doubt.
     pub places: Vec<(Runs, Option<usize>)>,
-    /// For a heading, the runs that moved its section.
-    pub movers: Runs,
-    /// The moves of a section that were made before it was put there. It may stay behind when they are taken back.
-    pub rests_on: Runs,
     /// Someone has joined it to another, so that later edits took the two for one.
     pub was_joined: bool,
 }
@@ -85,16 +83,20 @@ pub(super) fn lines(text: &str) -> Vec<Line> {
 }
 
 impl Record {
-    /// Judges a text while the runs `away` stand taken back. Reports have named the sentences `reported`.
-    pub fn judge(&self, text: &str, gap: &str, away: Runs, reported: &[usize]) -> Verdict {
+    /// Judges a text while the runs `away` stand taken back. Reports list the sentences `kept`, and have `marked` some for their place.
+    pub fn judge(&self, text: &str, gap: &str, away: Runs, [kept, marked]: [&[usize]; 2]) -> Verdict {
         let lines = lines(text);
-        self.judge_sentences(text, away, reported)?;
+        self.judge_sentences(text, away, kept)?;
         self.judge_lines(&lines)?;
-        self.judge_places(&lines, away, reported)?;
-        let blank = text.split_terminator(gap).filter(|line| line.trim().is_empty() || line.contains('\n'));
-        let is_even = blank.count() <= (self.emptiers & !away).count_ones() as usize;
-        let may_differ = self.paragraphs.iter().any(|it| it.was_joined);
-        if may_differ || (is_even && text.ends_with(gap)) { Ok(()) } else { Err((Flaw::Blank, String::new())) }
+        self.judge_places(&lines, away, &[kept, marked].concat())?;
+        let is_even = |text: &str| {
+            let blank = text.split_terminator(gap).filter(|line| line.trim().is_empty() || line.contains('\n'));
+            blank.count() <= (self.emptiers & !away).count_ones() as usize
+        };
+        if self.paragraphs.iter().any(|it| it.was_joined) || (is_even(text) && text.ends_with(gap)) {
+            return Ok(());
+        }
+        Err((if is_even(text.trim_end_matches('\n')) { Flaw::Tail } else { Flaw::Blank }, String::new()))
     }
 
     fn judge_sentences(&self, text: &str, away: Runs, reported: &[usize]) -> Verdict {
@@ -140,8 +142,7 @@ impl Record {
         for line in lines {
             let own = &self.paragraphs[paragraph(line)];
             let due = own.places.iter().rfind(|(run, _)| run & away == 0).and_then(|&(_, heading)| heading);
-            let is_sure =
-                !own.was_joined && own.rests_on & away == 0 && lines.iter().any(|it| Some(paragraph(it)) == due);
+            let is_sure = !own.was_joined && lines.iter().any(|it| Some(paragraph(it)) == due);
             if line.is_heading {
                 heading = Some(paragraph(line));
             } else if is_sure && heading != due && !reported.contains(&line.sentences[0]) {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
+use super::Stories;
 use super::record::{Flaw, Line, Paragraph, REPEAT, Record, Runs, Sentence, Verdict, lines, sentences_in};
 use super::ways::{Hands, Way};
 use crate::engine::{ChangeNo, Choice, NewEngine, Peer, Refusal, Request, Revert};
@@ -18,6 +19,8 @@ pub(super) struct Story {
     record: Record,
     /// What ends each line.
     gap: &'static str,
+    /// What the last line lacks of that.
+    missing: &'static str,
     /// Otherwise the numbers are automatic, as in Word.
     has_numbers: bool,
     /// Each run, with its revert while that stands.
@@ -33,11 +36,12 @@ fn crashed(refusal: Refusal) -> (Flaw, String) {
 }
 
 impl Story {
-    pub fn new(engine: NewEngine, seed: u64, is_word: bool) -> Self {
+    pub fn new(engine: NewEngine, seed: u64, &Stories { word, short_end, .. }: &Stories) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let (gap, focus) = (if is_word || rng.u8(..3) == 0 { "\n" } else { "\n\n" }, rng.usize(2..12));
+        let (gap, focus) = (if word || rng.u8(..3) == 0 { "\n" } else { "\n\n" }, rng.usize(2..12));
+        let (missing, focus) = if short_end { (&gap[rng.usize(..gap.len())..], focus + 9) } else { ("", focus) };
         let (record, runs, reviews, told) = Default::default();
-        Self { rng, peers: Peers::new(engine()), record, gap, has_numbers: !is_word, runs, reviews, focus, told }
+        Self { rng, peers: Peers::new(engine()), record, gap, missing, has_numbers: !word, runs, reviews, focus, told }
     }
 
     pub fn play(&mut self) -> Verdict {
@@ -69,13 +73,12 @@ impl Story {
                 text += &(self.paragraph(0, Some(heading)) + self.gap);
             }
         }
-        text
+        text[..text.len() - self.missing.len()].into()
     }
 
     fn paragraph(&mut self, run: Runs, heading: Option<usize>) -> String {
-        let (index, rests_on) =
-            (self.record.paragraphs.len(), heading.map_or(0, |it| self.record.paragraphs[it].movers));
-        self.record.paragraphs.push(Paragraph { places: vec![(0, heading)], rests_on, ..Paragraph::default() });
+        let index = self.record.paragraphs.len();
+        self.record.paragraphs.push(Paragraph { places: vec![(0, heading)], ..Paragraph::default() });
         let number = self.has_numbers.then(|| format!("{}.{index}", heading.unwrap_or(0) + 1));
         let sentences = Vec::from_iter((0..self.rng.usize(1..=2)).map(|_| self.sentence(run, index)));
         Vec::from_iter(number.into_iter().chain(sentences)).join(" ")
@@ -92,12 +95,12 @@ impl Story {
 
     /// One run's work. One that races another only adds a paragraph.
     fn edit(&mut self, peer: Peer, is_race: bool) -> Result<String, (Flaw, String)> {
-        let (number, text) = (self.runs.len(), self.peers.text(peer));
+        let (number, text) = (self.runs.len(), self.peers.text(peer) + self.missing);
         let agent = self.rng.u8(..4) < if number == 0 { 3 } else { 1 };
         let author = format!("{}{number}", if agent { "agent" } else { "lawyer" });
         let (mut rng, lines) = (self.rng.fork(), lines(&text));
         self.focus = (self.focus + self.rng.usize(..3)).saturating_sub(1).clamp(1, lines.len() - 1);
-        let mut hands = Hands { text: &text, gap: self.gap, rng: &mut rng, is_agent: agent };
+        let mut hands = Hands { text: &text, gap: self.gap, missing: self.missing, rng: &mut rng, is_agent: agent };
         let (deed, (way, edits)) = self.deed(&mut hands, &lines, 1 << number, is_race);
         let run = self.peers.make(peer, &Request::Open { author: author.clone(), agent }).map_err(crashed)?;
         self.runs.push((run, None));
@@ -162,13 +165,11 @@ impl Story {
         let fits = |to: &usize| {
             !(unit.start..=unit.end).contains(to) && lines.get(*to).is_none_or(|it| it.is_heading || !is_section)
         };
-        let to = self.rng.choice(Vec::from_iter((1..=lines.len()).filter(fits)))?;
+        let is_last = !self.missing.is_empty() && unit.end < lines.len() && self.rng.bool();
+        let to = self.rng.choice(Vec::from_iter((if is_last { lines.len() } else { 1 }..=lines.len()).filter(fits)))?;
         let heading = self.heading_of(&lines[..to]);
-        let movers = heading.map_or(0, |it| self.record.paragraphs[it].movers);
         for own in self.paragraphs_of(&lines[unit.start..=unit.start]) {
-            let own = &mut self.record.paragraphs[own];
-            own.places.push((run, heading));
-            (own.movers, own.rests_on) = (own.movers | run, own.rests_on | movers);
+            self.record.paragraphs[own].places.push((run, heading));
         }
         let range = lines[unit.start].range.start..lines[unit.end - 1].range.end;
         let (way, edits) = hands.relocate(range, lines[to - 1].range.end + self.gap.len());
@@ -214,13 +215,14 @@ impl Story {
         if (0..PEERS).any(|peer| self.peers.text(peer) != text) {
             return Err(crashed("the replicas differ".into()));
         }
-        let mut reported = Vec::new();
+        let (mut reported, mut marked) = (Vec::new(), Vec::new());
         for &review in &self.reviews {
             let kept = self.peers.engine.kept(REVIEWER, review).map_err(crashed)?;
             reported.extend(kept.iter().flat_map(|it| sentences_in(&it.text)));
+            marked.extend(self.peers.engine.beside(REVIEWER, review).iter().flat_map(|it| sentences_in(it)));
         }
         let away = (0..).zip(&self.runs).map(|(number, (_, revert))| Runs::from(revert.is_some()) << number).sum();
-        self.record.judge(&text, self.gap, away, &reported)
+        self.record.judge(&(text + self.missing), self.gap, away, [&reported, &marked])
     }
 }
 

@@ -31,6 +31,8 @@ fn deletes(range: Range<usize>) -> Vec<Edit> {
 pub(super) struct Hands<'a> {
     pub text: &'a str,
     pub gap: &'a str,
+    /// The line ends at the end of `text` that the writer's text lacks.
+    pub missing: &'a str,
     pub rng: &'a mut Rng,
     pub is_agent: bool,
 }
@@ -39,12 +41,28 @@ impl Hands<'_> {
     /// Agents press no keys.
     fn one_of(&mut self, at_once: Vec<(&str, Vec<Edit>)>, by_keys: Vec<(&str, Vec<Edit>)>) -> Way {
         let mut ways = Vec::from_iter(at_once.into_iter().chain(by_keys.into_iter().filter(|_| !self.is_agent)));
+        ways.retain(|(_, edits)| self.can_make(edits));
         let (name, edits) = ways.swap_remove(self.rng.usize(..ways.len()));
         (name.to_owned(), edits)
     }
 
+    /// Whether some edits stay out of the missing line ends.
+    fn can_make(&self, edits: &[Edit]) -> bool {
+        let mut len = self.text.len() - self.missing.len();
+        edits.iter().all(|edit| match edit {
+            Edit::Typed(splices) => splices.iter().all(|it| {
+                let fits = it.at + it.delete <= len;
+                len = (len + it.insert.len()).saturating_sub(it.delete);
+                fits
+            }),
+            Edit::Move(Move { range, to }) => range.end.max(*to) <= len,
+            Edit::Compared(_) => true,
+        })
+    }
+
     fn whole_text(&self, range: Range<usize>, new: &str) -> Vec<Edit> {
-        vec![Edit::Compared([&self.text[..range.start], new, &self.text[range.end..]].concat())]
+        let text = [&self.text[..range.start], new, &self.text[range.end..]].concat();
+        vec![Edit::Compared(text[..text.len().saturating_sub(self.missing.len())].into())]
     }
 
     /// Adds a line before the one that starts at an offset.
@@ -56,12 +74,16 @@ impl Hands<'_> {
             ("from the start of the next line", vec![splice(at..at, &closed)]),
             ("by a whole text", self.whole_text(at..at, &closed)),
         ];
-        let by_keys = vec![
+        let mut by_keys = vec![
             ("by Enter and keys", keys(end, &led)),
             ("by Enter and a paste", [keys(end, gap), vec![splice(at..at, line)]].concat()),
             ("by keys and Enter", keys(at, &closed)),
             ("by Enter, Up and keys", [keys(at, gap), keys(at, line)].concat()),
         ];
+        if at == self.text.len() && !self.missing.is_empty() {
+            let typed = [self.missing, line, &gap[self.missing.len()..]].concat();
+            by_keys.push(("by keys at the very end", keys(at - self.missing.len(), &typed)));
+        }
         self.one_of(at_once, by_keys)
     }
 

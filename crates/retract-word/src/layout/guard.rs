@@ -116,6 +116,16 @@ impl Map {
         ends.map(|(at, look)| (at, *firsts.entry(look).or_insert(at))).collect()
     }
 
+    /// The end of each heading and each item of a list, with its level.
+    pub fn ranks(&self) -> Vec<(u32, retract_prose::Rank)> {
+        use retract_prose::Rank;
+        let rank = |Mark { look, .. }: &Mark| {
+            let in_list = look.list.map(|(_, level)| Rank::Clause(usize::from(level) + 1));
+            look.heading.map(|level| Rank::Heading(level.into())).or(in_list)
+        };
+        self.paragraphs.iter().filter_map(|mark| self.end_of(mark).zip(rank(mark))).collect()
+    }
+
     fn line_ends(&self, is_wanted: impl Fn(&Mark) -> bool) -> Vec<u32> {
         self.paragraphs.iter().filter(|mark| is_wanted(mark)).filter_map(|mark| self.end_of(mark)).collect()
     }

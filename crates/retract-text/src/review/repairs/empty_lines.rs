@@ -7,7 +7,7 @@ use std::ops::Range;
 use retract_prose::is_line_end;
 
 use super::Repairer;
-use super::lines::{MOST_CELLS, MOST_ENDS, cells_among, edits_of, is_erased, one, showed, spaces_at};
+use super::lines::{MOST_CELLS, MOST_ENDS, cells_among, edits_of, ends_from, is_erased, one, showed, spaces_at};
 use super::strip::{Cell, Shows, cells_from};
 use crate::checkout::{Form, Standing, View};
 use crate::local::{Aside, Effect, Operation};
@@ -65,8 +65,7 @@ impl EmptyLine {
         hidden.retain(|it| it.form == Form::Marker || (it.form == Form::Text && !is_erased(view, it)));
         // Whole hidden lines have ends of their own.
         hidden.iter().rfind(|it| it.form == Form::Text && it.char != ' ').filter(|it| !is_line_end(it.char))?;
-        let ends =
-            |from, forward| view.chars_from(from, forward).take(MOST_ENDS).take_while(|&c| is_line_end(c)).count();
+        let ends = |from, forward| ends_from(view, from, forward) as usize;
         let most = match view.history.attachment() {
             Some(_) => is_spare_end(view, end).then_some(1)?,
             None if start == 0 => MOST_ENDS,

@@ -57,6 +57,11 @@ pub(super) fn spaces_at(view: View, offset: u32) -> (Range<u32>, [Option<char>; 
     (offset - before.1..offset + after.1, [before.0, after.0])
 }
 
+/// How many line ends show in a row from an offset on.
+pub(super) fn ends_from(view: View, offset: u32, forward: bool) -> u32 {
+    view.chars_from(offset, forward).take(MOST_ENDS).take_while(|&c| is_line_end(c)).count() as u32
+}
+
 /// The cells of some spaces, with the hidden ones among and around them.
 pub(super) fn cells_among(view: View<'_>, spaces: Range<u32>) -> impl Iterator<Item = Cell> {
     cells_from(view, gap_start(view, spaces.start), true).take_while(|it| !is_side(it)).take(MOST_CELLS)
@@ -108,12 +113,7 @@ impl<'v> Joint<'v> {
 
     /// The operation that ends the line there.
     pub fn parting(&self) -> Operation<'static> {
-        let mut operation = Operation::with([Aside::Pin.effect()]);
-        for cell in self.first_ends() {
-            operation.effects.push(Effect::Keep(cell.slot.into()));
-            let hiders = by_age(self.view, hiders(self.view, cell).map(|(_, op)| op));
-            operation.effects.extend(hiders.into_iter().map(Effect::Excuse));
-        }
+        let mut operation = keeping(self.view, self.first_ends());
         operation.effects.extend(self.joining_spaces().map(|cell| Effect::Cover(cell.slot.into())));
         operation
     }
@@ -186,6 +186,16 @@ impl<'v> Joint<'v> {
             verdict.unwrap_or(!is_past_gap)
         })
     }
+}
+
+/// The operation that shows some line ends, whoever hides them.
+pub(super) fn keeping<'c>(view: View, ends: impl IntoIterator<Item = &'c Cell>) -> Operation<'static> {
+    let mut operation = Operation::with([Aside::Pin.effect()]);
+    for cell in ends {
+        operation.effects.push(Effect::Keep(cell.slot.into()));
+        operation.effects.extend(by_age(view, hiders(view, cell).map(|(_, op)| op)).into_iter().map(Effect::Excuse));
+    }
+    operation
 }
 
 pub(super) fn one(op: Op) -> Edits {

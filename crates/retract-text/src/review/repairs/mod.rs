@@ -7,6 +7,7 @@
 mod blanks;
 mod empty_lines;
 mod guards;
+mod last_line;
 mod lines;
 mod lives;
 mod quiet;
@@ -23,6 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(super) use self::lives::{Written, written_at};
 
 use self::guards::Guard;
+use self::last_line::ShortEnd;
 use self::lives::{Lives, lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, Cell, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
@@ -133,10 +135,11 @@ impl Checkout {
         if disturbed.as_ref().is_some_and(Vec::is_empty) {
             return Vec::new();
         }
+        let short_end = ShortEnd::of(self.view(history));
         suppose(self, true, &mut Watch::patches(&mut patches));
         let view = self.view(history);
         let seams = view.seams_near(&patches, disturbed.as_deref());
-        let repairs = view.repairs(seams, turn, &turned, decided);
+        let repairs = view.repairs(seams, (turn, short_end), &turned, decided);
         suppose(self, false, &mut Watch::Nothing);
         repairs
     }
@@ -191,13 +194,20 @@ impl View<'_> {
     }
 
     /// The repairs at some seams of the text as it is.
-    fn repairs(self, seams: Vec<u32>, turn: Turn, turned: &OpSet, decided: Decided) -> Vec<Decision> {
+    fn repairs(
+        self,
+        seams: Vec<u32>,
+        (turn, short_end): (Turn, Option<ShortEnd>),
+        turned: &OpSet,
+        decided: Decided,
+    ) -> Vec<Decision> {
         let (calm, mut repairer) = (Calm::new(self, turned), Repairer::new(self, turn, turned, decided));
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
         let needs_guards = has_moves || turn.parts_open_run(self.history);
         for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
             repairer.part_lines(offset);
             repairer.drop_empty_line(offset);
+            short_end.and_then(|end| repairer.fit_line_ends(offset, end));
             if is_wordless(self, offset) {
                 continue;
             }

@@ -8,8 +8,10 @@ use std::ops::Range;
 
 use retract_prose::is_line_end;
 
-use super::lines::{Joint, MOST_CELLS, MOST_ENDS, by_age, cells_among, deleters, one, showed, spaces_at};
-use super::strip::{Cell, cells_from, gap_start};
+use super::lines::{
+    Joint, MOST_CELLS, MOST_ENDS, by_age, cells_among, deleters, edits_of, ends_from, keeping, one, showed, spaces_at,
+};
+use super::strip::{Cell, Shows, cells_from, gap_start};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
@@ -56,7 +58,9 @@ impl View<'_> {
         };
         let due = |offset| match Joint::room_at(self, offset) {
             Some(room) => hides_end(&room).then(|| self.slot_at(room.end).0),
-            None => self.spare_ends(offset).first().map(|end| end.slot),
+            None => {
+                self.spare_ends(offset).first().map(|end| end.slot).or_else(|| Some(self.short_gap(offset)?.1.slot))
+            }
         };
         offsets.into_iter().filter_map(due).collect()
     }
@@ -103,8 +107,41 @@ impl View<'_> {
     /// The repair that is due before one of [`Self::joints_near`].
     pub(crate) fn raced_line(self, racer: Op, before: Slot) -> Option<RacedLine> {
         let offset = self.offset_of(self.point_before(before)).chars;
-        let ends = self.chars_from(offset, true).take(MOST_ENDS).take_while(|&c| is_line_end(c)).count() as u32;
-        self.parted_line(racer, offset).or_else(|| (offset..=offset + ends).find_map(|at| self.dropped_line(at)))
+        let ends = ends_from(self, offset, true);
+        let parted = self.parted_line(racer, offset).or_else(|| self.widened_gap(racer, offset));
+        parted.or_else(|| (offset..=offset + ends).find_map(|at| self.dropped_line(at)))
+    }
+
+    /// The hidden line ends among the shown ones at an offset, and the first character of the next line.
+    fn short_gap(self, offset: u32) -> Option<(Vec<Cell>, Cell)> {
+        let [before, after] = [false, true].map(|forward| ends_from(self, offset, forward));
+        (before + after > 0 && offset + after < self.size().chars).then_some(())?;
+        let next = cells_from(self, gap_start(self, offset - before), true).take(MOST_ENDS);
+        let ends = next.filter(|it| it.form == Form::Text).take_while(|it| is_line_end(it.char));
+        let hidden = Some(Vec::from_iter(ends.filter(|it| it.shows == Shows::No))).filter(|it| !it.is_empty())?;
+        Some((hidden, cells_from(self, Some(self.slot_at(offset + after).1), true).next()?))
+    }
+
+    /// What shows those, if they went to fit the end of the text while someone added that line after them.
+    fn widened_gap(self, racer: Op, offset: u32) -> Option<RacedLine> {
+        let (history, past, (mut ends, next)) = (self.history, Past::new(self), self.short_gap(offset)?);
+        let lens = Lens::new(&past, When::After(one(next.writer)));
+        let before = cells_from(self, Some(self.point_before(next.slot)), false).take(MOST_CELLS);
+        let row = before.skip_while(|it| !showed(&lens, it)).take_while(|it| it.form != Form::Marker);
+        let due = row.filter(|it| showed(&lens, it)).take_while(|it| is_line_end(it.char)).count();
+        ends.retain(|end| showed(&lens, end));
+        ends.truncate(
+            due.saturating_sub(ends_from(self, self.offset_of(self.point_before(next.slot)).chars, false) as usize),
+        );
+        let cut = by_age(self, deleters(self, ends.first()?).filter(|&op| self.acts(MarkKind::Delete, op))).pop();
+        let rest = self.size().chars - offset;
+        let mut is_new = rest as usize <= MOST_CELLS;
+        self.each_visible(offset..offset + if is_new { rest } else { 0 }, |slots| {
+            let is_blank = || slots.each().all(|slot| history.char(slot).is_whitespace());
+            is_new &= !past.includes(cut.unwrap_or(racer), history.writer(slots.first())) || is_blank();
+        });
+        let edits = edits_of(self, ends.iter().chain([&next]));
+        is_new.then(|| self.while_they_stand(keeping(self, &ends), &edits, offset, next.writer, racer))?
     }
 
     /// If the line at an offset has no words, the ends after it that only a server's repair shows, or else those before it.
@@ -152,11 +189,24 @@ impl View<'_> {
         let (history, past) = (self.history, Past::new(self));
         let joint = Joint::at(self, offset)?;
         let edits = joint.edits();
+        (!joint.was_one_line(&past, [When::After(one(racer))].into_iter())).then_some(())?;
+        let about = joint.sides.iter().map(|it| it.writer).max_by(|a, b| history.by_age(a, b))?;
+        self.while_they_stand(joint.parting(), &edits, offset, about, racer)
+    }
+
+    /// Makes a repair at an offset last while some edits stand as they do.
+    fn while_they_stand(
+        self,
+        mut operation: Operation<'static>,
+        edits: &[Op],
+        offset: u32,
+        about: Op,
+        racer: Op,
+    ) -> Option<RacedLine> {
+        let history = self.history;
         // Text that earlier rules left joined stays as it read.
         let is_new = |op: Op| history.run_of(op.chain).opening.has_races_mended();
         edits.iter().chain([&racer]).find(|&&op| is_new(op))?;
-        (!joint.was_one_line(&past, [When::After(one(racer))].into_iter())).then_some(())?;
-        let mut operation = joint.parting();
         let needed = edits.iter().filter(|&&op| self.standing(op) == Standing::InEffect);
         operation.effects.extend(needed.map(|&op| Effect::Op(Link::Needs, op)));
         // If a revert has brought the sides together, it goes with the undo.
@@ -169,7 +219,6 @@ impl View<'_> {
             let link = reverts.min_by(|a, b| history.by_age(&a.0, &b.0)).map(|it| Effect::Target(Link::While, it.1));
             operation.effects.extend(link.filter(|link| !operation.effects.contains(link)));
         }
-        let about = joint.sides.iter().map(|it| it.writer).max_by(|a, b| history.by_age(a, b))?;
         Some(RacedLine { about, operation })
     }
 }
