@@ -69,11 +69,12 @@ impl<'a> Typists<'a> {
         let blank = self.before.iter().rfind(|cell| cell.visible).map(|cell| cell.writer);
         let before =
             |key: Op| key_before(self.past.view, key).or(blank.filter(|&it| self.edit_before(key) == Some(it)));
-        let row = std::iter::successors(Some(last), |&key| (!self.types_blank(key)).then(|| before(key))?);
+        let row = std::iter::successors(Some(last), |&key| before(key));
         let raced =
             |key: Op, ops: &[Op]| ops.iter().any(|&op| !self.past.includes(key, op) && !self.past.includes(op, key));
-        let mut row = row.take(MOST_KEYS).take_while(|_| affords(KEY_STEPS));
-        row.any(|key| if self.types_blank(key) { raced(key, &beside()) } else { raced(key, &others) })
+        let row = Vec::from_iter(row.take(MOST_KEYS).take_while(|_| affords(KEY_STEPS)));
+        row.iter().any(|&key| raced(key, &others))
+            || row.iter().find(|&&key| self.types_blank(key)).is_some_and(|&blank| raced(blank, &beside()))
     }
 
     /// The keys that count and go on from a `start`, oldest first, each row up to the blank that ends its word.

@@ -435,6 +435,14 @@ impl<'a> Repairer<'a> {
             return;
         }
         repair.spaces.retain(|&(index, _)| self.spaced.insert(slot(index)));
+        // A new plain space would show once for each copy of the turn, and a soft one that is kept shows once.
+        repair.spaces.retain(|&(index, is_soft)| {
+            let mut gap = (index + 1..strip.cells.len())
+                .take_while(|it| strip.cells[*it].shows != Shows::Yes && !repair.shows.contains(it));
+            let soft = gap.find(|&it| !is_soft && strip.cells[it].shows == Shows::IfNeeded);
+            repair.shows.extend(soft);
+            soft.is_none()
+        });
         let mut marks = Operation::with([Aside::Upkeep.effect()]);
         for &index in &repair.hides {
             self.decided.insert(slot(index), Shows::No);
