@@ -553,6 +553,10 @@ export interface Replica {
    * False if the answering peer may lack edits that this one had saved two seconds ago.
    */
   in_touch: boolean;
+  /**
+   * It is someone's laptop, which takes only its owner's edits.
+   */
+  laptop?: boolean;
   machine: string;
   peer: string;
   /**

@@ -107,6 +107,9 @@ pub struct Replica {
     pub url: String,
     /// False if the answering peer may lack edits that this one had saved two seconds ago.
     pub in_touch: bool,
+    /// It is someone's laptop, which takes only its owner's edits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub laptop: bool,
 }
 
 /// One difference between two texts. Hunks are in document order, and `at` is an offset into the older text.

@@ -45,7 +45,7 @@ pub fn holders(node: &Node, replicas: Vec<retract_sync::Holder>) -> Vec<api::Rep
             profile.machine.clone(),
             node.url_for_clients(replica.peer).unwrap_or_default().to_owned(),
         );
-        Some(api::Replica { peer, machine, url, in_touch: replica.in_touch })
+        Some(api::Replica { peer, machine, url, in_touch: replica.in_touch, laptop: profile.owner.is_some() })
     };
     replicas.into_iter().filter_map(view).collect()
 }

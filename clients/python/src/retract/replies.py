@@ -368,6 +368,7 @@ class Replica:
     machine: str
     url: str
     in_touch: bool
+    laptop: bool
 
 
 @dataclass(frozen=True)

@@ -40,9 +40,10 @@ impl LastRead {
     }
 }
 
-/// What is saved is on two machines.
+/// What the caller has saved is on two machines, and neither is a colleague's laptop.
 fn require_company(about: &api::Doc) -> Result<()> {
-    let silent = BTreeSet::from_iter(about.replicas.iter().filter(|it| !it.in_touch).map(|it| &it.machine));
+    let servers = about.replicas.iter().filter(|it| !it.laptop);
+    let silent = BTreeSet::from_iter(servers.filter(|it| !it.in_touch).map(|it| &it.machine));
     if silent.len() < 2 {
         return Ok(());
     }
