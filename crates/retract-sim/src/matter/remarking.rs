@@ -1,8 +1,10 @@
 //! A partner who comments, accepts runs and names versions, and so changes no text.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use retract_api::{CommentList, Commented, Doc, Passage, Receipt, Redline, Review, Run, RunList, VersionList};
+use retract_text::{ChangeId, Version};
 use serde_json::{Value, json};
 
 use super::Matter;
@@ -15,8 +17,10 @@ pub(super) struct Remarks {
     said: Vec<String>,
     /// Each name with its version.
     versions: Vec<(String, String)>,
-    /// Each run with the passages that it had, but for those that were taken back, which nobody accepts.
-    accepted: Vec<(Run, Vec<Passage>)>,
+    /// Each run with the passages that it had in some version, but for those that were taken back, which nobody accepts.
+    accepted: Vec<(Run, Vec<Passage>, Version)>,
+    /// The word of each edit that the drafter has sent a Ctrl-Z for, with that change if a reply came.
+    pub withdrawn: BTreeMap<String, Option<ChangeId>>,
 }
 
 impl Matter {
@@ -57,14 +61,14 @@ impl Matter {
                     self.get(client, client.any_server(), &format!("{path}/passages")).await?;
                 save("runs accepted", &format!("{path}/accept"), json!({"previewed": version})).await?;
                 let standing = passages.into_iter().filter(|it| it.review != Review::TakenBack);
-                self.remarks.borrow_mut().accepted.push((run, standing.collect()));
+                self.remarks.borrow_mut().accepted.push((run, standing.collect(), version.parse().expect("it is one")));
                 Some(())
             }
         }
     }
 
     pub(super) async fn check_remarks(&self, admin: &Client, peer: usize) -> Option<()> {
-        let (Remarks { said, versions: named, accepted }, get) =
+        let (Remarks { said, versions: named, accepted, withdrawn }, get) =
             (self.remarks.take(), |rest: &str| Request::get_in(self.doc(), rest));
         let CommentList { comments, .. } = admin.require(peer, &get("/comments?limit=1000")).await?;
         let texts = || comments.iter().flat_map(|it| it.replies.iter().map(|reply| &reply.text).chain([&it.text]));
@@ -77,13 +81,20 @@ impl Matter {
         {
             self.fail(format!("the saved version {name:?} is gone"));
         }
-        for (Run { run, reverted_by, .. }, read) in accepted {
+        for (Run { run, reverted_by, .. }, read, previewed) in accepted {
             let Redline { passages, .. } = admin.require(peer, &get(&format!("/runs/{run}/passages"))).await?;
             // A part that stood taken back was not accepted, and may have returned.
             let was_read = |now: &Passage| {
                 read.iter().any(|then| then.id == now.id && (reverted_by.is_empty() || then.present == now.present))
             };
-            for passage in passages.iter().filter(|it| was_read(it) && it.review == Review::Open) {
+            // Its author's Ctrl-Z ends a passage's acceptance, also if a reviewer then takes that Ctrl-Z back.
+            let document = self.sim.world().peers[peer].durable(self.doc());
+            let was_seen = |undo: ChangeId| document.includes(&previewed, &undo.into()) == Ok(true);
+            let was_withdrawn = |now: &Passage| {
+                withdrawn.iter().any(|(word, undo)| now.written.contains(word) && !undo.is_some_and(was_seen))
+            };
+            for passage in passages.iter().filter(|it| was_read(it) && !was_withdrawn(it) && it.review == Review::Open)
+            {
                 self.fail(format!("{passage:?} is open, although it was accepted"));
             }
         }

@@ -87,7 +87,11 @@ impl Matter {
                 let edited = self.edit_words(&client, &mut entry, run.as_deref()).await;
                 if let Some(EditReply { change, .. }) = edited.filter(|_| self.sim.chance(0.15)) {
                     let undo = self.post("/edits/undo", json!({"run": run, "first": change, "last": change}));
+                    let word = self.serials.borrow().last().expect("the edit has one").word.clone();
+                    self.remarks.borrow_mut().withdrawn.insert(word.clone(), None);
                     let undone = client.send::<EditReply>(&undo, &mut entry, None).await;
+                    let change = undone.as_ref().map(|reply| reply.change.parse().expect("it names a change"));
+                    self.remarks.borrow_mut().withdrawn.insert(word, change);
                     self.sim.world().count("edits taken back by Ctrl-Z", undone.is_some().into());
                 }
                 if !self.goes_on_after(2).await {
