@@ -53,10 +53,34 @@ These states now refuse, and did not before. In each, the peer sees just what it
 - A laptop went silent together with its server, or is awaited after a holder's loss.
 - A laptop reaches one home of three, and the run is its own.
 
-A run that was closed long before such a restart could be known to be whole, if servers stored which version they had when they last met. That is a write
-for each of 60,000 documents, and was not built. A close proves nothing by itself: a peer that lacks the last edits can write it.
+## Runs that are known to be whole
+
+**After a restart.** The first of those states refused even a run of last year, for as long as a machine was dead.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Trust the close | Free | A holder on an old disk can write it without the last edits. A story shows it. |
+| Store when all were last in touch, and compare that with the close's date | One number | Dates come from any peer's wall clock, which may be an hour off |
+| A checked version of each document, stored at each change, as on a laptop | Exact | About 2.5 MB for 60,000 documents, twice a second |
+| **The same in memory, stored when a neighbour goes silent and every ten minutes** | No write in an edit's way. An old disk has an old, true record. | Some megabytes of memory. After a power cut of all machines, the last ten minutes' runs are refused. |
+
+A server looks at 256 documents twice a second. It counts a version as checked once every holder has been heard 4 s later, and says that it is not behind.
+That is stricter than a laptop's check: a holder that lacks the close could still take an edit, and save it with one that then forgets. The sizes are estimates.
+
+**On an offline laptop.** It took back a clause of any run whose last edit it had made, although the run could have gone on at a server. That was a part.
+
+| Option | For | Against |
+| --- | --- | --- |
+| The revert names the clause, and takes later edits in it too | Never refuses | A new kind of target in the engine and its formats. Not built. |
+| Allow a run whose opening is unsaved | Survives a restart | A server can have the opening, with its receipt lost |
+| Store which runs began offline | Survives a restart | Untrue on a disk that is put back, or after a crash just as a link comes up |
+| **Remember in memory what was signed since the last link** | Exact | Refuses after a restart while offline |
+
+Only the chosen options were built.
 
 ## What is left
 
-- An offline laptop takes back a clause of its own run, as the API promises, although the run may have gone on at a server. The reply is 202, and now names the servers as `unreachable`.
+- `spare_accepted` is still refused after a restart while a holder is dead. Any run, however old, can have been accepted in the last moment before.
+- So is a clause of a run that was open when the holder died, or began later. Nobody can tell a dead holder from one that only the restarted one could reach.
+- A laptop that reaches one home of three cannot ask that home to ask the others. The refusal says to send the request to a server.
 - Above 64 servers, two silent servers that only a forgetful holder had seated are not allowed for. Such a cluster always has two machines out.

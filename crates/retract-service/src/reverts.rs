@@ -6,7 +6,7 @@ use retract_api::{
     Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
 };
 use retract_sync::{
-    AuthorWork, DocId, Need, Node, Outcome, PeerId, RevertScope, Time, companions, lifted_by, undo_request, undone_with,
+    AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
 };
 use retract_text::{
     AnchorRange, ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version,
@@ -43,12 +43,11 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
     let seen = previewed.clone().filter(|_| request.contested != Choice::Exact || !request.choices.is_empty());
     let choices = Choices { contested: views::choice(request.contested), named, seen, clause: None };
     // Any other selection names its edits, and is refused if they are out of reach.
-    let (by_author, by_clause) = (request.author.is_some(), request.clause.is_some());
+    let by_author = request.author.is_some();
     let unreachable = || {
-        let is_unsure = |node: &mut Node, now| by_author || (by_clause && is_offline(node, now, handle.doc));
-        let replicas = |node: &mut Node, now| is_unsure(node, now).then(|| views::replicas(node, now, handle.doc));
-        let replicas = handle.api.core.with(replicas).into_iter().flatten();
-        replicas.filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
+        let replicas =
+            if by_author { handle.api.core.with(|node, now| views::replicas(node, now, handle.doc)) } else { vec![] };
+        replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
         handle.read(crate::word::learn_edges).await?;
@@ -82,11 +81,6 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
     Ok(Reply(status, RevertReply { unreachable, lifts: lifts.iter().map(RunId::to_string).collect(), ..reply }))
-}
-
-/// Such a laptop takes back a clause of its own run, which may have gone on at a server.
-fn is_offline(node: &mut Node, now: Time, doc: DocId) -> bool {
-    node.profile().owner.is_some() && node.replicas(now, doc).iter().all(|it| it.pinned || !it.in_touch)
 }
 
 /// The peers that have turned out to hold work which a revert of its author lacked. They may be in reach by now.

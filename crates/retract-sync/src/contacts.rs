@@ -141,6 +141,7 @@ impl Node {
         let mut link = Link::new(credential, self.now.steady_ms);
         link.whereabouts = dialed.map_or(Whereabouts::Unsaid, |address| Whereabouts::Dialled(address.to_owned()));
         self.links.open.insert(peer, link);
+        self.forget_unsent();
         self.contacts.absences.remove(&peer);
         self.introduce_to(peer);
         self.tell_of_alarms(peer);

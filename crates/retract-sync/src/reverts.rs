@@ -7,7 +7,7 @@ use retract_text::{
 use crate::catch_up::Poll;
 use crate::exchanges::Consulted;
 use crate::requests::{Request, Step};
-use crate::{DocId, Error, MemberState, Moment, Node, Outcome, PeerId, RevertScope, Time};
+use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, RevertScope, Time};
 
 /// Leaves the calling step unless this one has ended well.
 macro_rules! require {
@@ -141,33 +141,33 @@ impl Node {
     }
 
     /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A laptop must
-    /// work offline, so it needs no answers for a run whose close it has checked, nor for its own while it has none.
+    /// work offline, so it needs no answers for a run whose close it has checked, nor for one that has never left it.
     pub(crate) fn step_redline(&mut self, doc: DocId, request: &mut Request, run: RunId) -> Step {
         require!(self.step_run(doc, request, run));
         require!(self.step_run_end(doc, request, run));
+        if self.has_kept_to_itself(doc, run) {
+            return READY;
+        }
         if self.own_entry().is_laptop() {
             if self.poll_replicas(doc, request).waiting && !self.is_overdue(request) {
                 return None;
             }
-            let is_offline = self.has_heard_no_machine(doc, Moment(request.asked));
-            if (is_offline && self.writer_of(doc, run) == Some(self.me)) || self.has_checked_close(doc, run) {
+            if self.has_checked_close(doc, run) {
                 return READY;
             }
+        } else if self.possible_holders(doc).iter().any(|peer| !self.links.is_server(*peer)) {
+            request.round.has_ended = self.docs[&doc].state.is_whole() && self.has_checked_close(doc, run);
         }
         let mut laptops = self.laptops_holding(doc);
         laptops.retain(|laptop| self.may_write_in(doc, run, *laptop));
-        self.step_all_saved(doc, request, laptops, |silent| {
-            format!(
-                "{silent} may hold more of run {run}, and cannot be reached; take back the whole run, or name passages"
-            )
-        })
+        let instead = "take back the whole run, or name its passages";
+        self.step_all_saved(doc, request, laptops, (&format!("more of run {run}"), instead))
     }
 
     /// For a revert that spares what has been accepted, which anyone can have done anywhere.
     pub(crate) fn step_acceptances(&mut self, doc: DocId, request: &mut Request) -> Step {
-        self.step_all_saved(doc, request, self.laptops_holding(doc), |silent| {
-            format!("{silent} may hold an acceptance, and cannot be reached")
-        })
+        let instead = "take back the open passages by their names, or leave out spare_accepted";
+        self.step_all_saved(doc, request, self.laptops_holding(doc), ("an acceptance", instead))
     }
 
     fn step_all_saved(
@@ -175,11 +175,17 @@ impl Node {
         doc: DocId,
         request: &mut Request,
         laptops: Vec<PeerId>,
-        explain: impl FnOnce(String) -> String,
+        (hidden, instead): (&str, &str),
     ) -> Step {
         let is_patient = !self.is_overdue(request);
         let silent = self.seek_all_saved(doc, &mut request.round, laptops, is_patient);
-        if silent.is_empty() { READY } else { self.missing(request, || explain(self.name_peers(&silent))) }
+        if silent.is_empty() {
+            return READY;
+        }
+        self.missing(request, || {
+            let (names, why) = (self.name_peers(&silent), self.explain_hiders(&silent));
+            format!("{names} may hold {hidden}, and cannot be reached: {why}; meanwhile you can {instead}")
+        })
     }
 
     fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {

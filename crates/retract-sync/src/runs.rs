@@ -10,13 +10,15 @@ use crate::{DocId, EditRequest, Error, Node, Time, Writer};
 impl Node {
     /// A signature with this peer as its origin, and a fresh nonce.
     pub fn sign(&mut self, now: Time, writer: &Writer, label: &str) -> Signature {
+        let nonce = self.random();
+        self.note_signed(nonce);
         Signature {
             author: writer.author.clone(),
             kind: writer.kind,
             label: label.to_owned(),
             origin: self.me.to_string(),
             time_ms: now.unix_ms,
-            nonce: self.random(),
+            nonce,
             automatic: false,
             token: writer.token,
         }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::claims::{cut_off, replace_disk};
 use super::holders::with_grace;
 use super::{add_machine, create, pass, play_on};
-use crate::calls::{Client, Request};
+use crate::calls::{Client, Failed, Request};
 use crate::network::SlowLink;
 use crate::tasks::Sim;
 use crate::world::MS;
@@ -39,24 +39,26 @@ struct Scene {
 }
 
 fn play(servers: usize, story: impl AsyncFn(&Scene) + Copy + 'static) {
-    for ask in [Ask::Clause, Ask::Sparing] {
-        let usual = || with_grace(GRACE_SECONDS * 1_000);
-        play_on(servers, usual(), async move |sim, ada| {
-            println!("{ask:?} with {servers} servers");
-            let laptop = add_machine(sim, &usual(), Some("ada"));
-            let (doc, _) = create(ada, json!({"title": "Terms", "text": ORIGINAL})).await;
-            pass(sim, 5).await;
-            let homes: [usize; 3] = Vec::from_iter(sim.world().replicas(doc)).try_into().unwrap();
-            let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
-            ada.require::<Value>(laptop, &pin).await.unwrap();
-            let author = if ask == Ask::Clause { ada.clone() } else { Client::new(sim, "agent", Kind::Agent) };
-            let opened: RunOpened = author.require(homes[0], &Request::post_in(doc, "/runs", json!({}))).await.unwrap();
-            let scene = Scene { sim: sim.clone(), ask, doc, run: opened.run, ada: ada.clone(), homes, laptop };
-            scene.edit(&author, homes[0], "30 days", "90 days").await;
-            pass(sim, 5).await;
-            story(&scene).await;
-        });
-    }
+    [Ask::Clause, Ask::Sparing].into_iter().for_each(|ask| play_one(servers, ask, story));
+}
+
+fn play_one(servers: usize, ask: Ask, story: impl AsyncFn(&Scene) + Copy + 'static) {
+    let usual = || with_grace(GRACE_SECONDS * 1_000);
+    play_on(servers, usual(), async move |sim, ada| {
+        println!("{ask:?} with {servers} servers");
+        let laptop = add_machine(sim, &usual(), Some("ada"));
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": ORIGINAL})).await;
+        pass(sim, 5).await;
+        let homes: [usize; 3] = Vec::from_iter(sim.world().replicas(doc)).try_into().unwrap();
+        let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+        ada.require::<Value>(laptop, &pin).await.unwrap();
+        let author = if ask == Ask::Clause { ada.clone() } else { Client::new(sim, "agent", Kind::Agent) };
+        let opened: RunOpened = author.require(homes[0], &Request::post_in(doc, "/runs", json!({}))).await.unwrap();
+        let scene = Scene { sim: sim.clone(), ask, doc, run: opened.run, ada: ada.clone(), homes, laptop };
+        scene.edit(&author, homes[0], "30 days", "90 days").await;
+        pass(sim, 5).await;
+        story(&scene).await;
+    });
 }
 
 impl Scene {
@@ -64,6 +66,11 @@ impl Scene {
         let base = self.read(peer).await.version;
         let edit = json!({"run": self.run, "base": base, "edits": [{"find": find, "replace": replace}]});
         assert!(author.require::<EditReply>(peer, &Request::post_in(self.doc, "/edits", edit)).await.unwrap().saved);
+    }
+
+    async fn close(&self, peer: usize) {
+        let close = Request::post_in(self.doc, &format!("/runs/{}/close", self.run), json!({}));
+        self.ada.require::<Value>(peer, &close).await.unwrap();
     }
 
     async fn read(&self, peer: usize) -> Doc {
@@ -256,17 +263,80 @@ fn a_laptop_that_reaches_one_server_waits_for_what_its_own_run_saved_on_the_othe
 }
 
 #[test]
-fn an_offline_laptop_takes_back_a_clause_of_its_own_run_and_names_the_servers() {
+fn an_offline_laptop_takes_back_a_clause_of_a_run_that_has_never_left_it() {
     play(3, async |scene| {
         cut_off(&scene.sim, &[scene.laptop], 1);
-        pass(&scene.sim, 5).await;
-        let version = scene.read(scene.laptop).await.version;
-        let edit = json!({"base": version, "edits": [{"find": "2 percent", "replace": "9 percent"}], "wait_ms": 0});
+        pass(&scene.sim, 10).await;
+        let before = scene.read(scene.laptop).await;
+        let edit =
+            json!({"base": before.version, "edits": [{"find": "2 percent", "replace": "9 percent"}], "wait_ms": 0});
         let edit = Request::post_in(scene.doc, "/edits?alone=true", edit);
         let run = scene.ada.require::<EditReply>(scene.laptop, &edit).await.unwrap().run;
         let revert = Request::post_in(scene.doc, "/reverts", json!({"run": run, "clause": "2", "wait_ms": 500}));
         let reply: RevertReply = scene.ada.require(scene.laptop, &revert).await.unwrap();
-        assert_eq!((reply.saved, reply.changed, reply.unreachable.len()), (false, true, 3));
+        assert_eq!((reply.saved, reply.changed, scene.read(scene.laptop).await.text), (false, true, before.text));
+    });
+}
+
+#[test]
+fn but_not_of_its_own_run_that_can_have_gone_on_at_a_server() {
+    for began_offline in [false, true] {
+        play_one(3, Ask::Clause, async move |scene| {
+            let laptop = scene.laptop;
+            cut_off(&scene.sim, &[laptop], began_offline.into());
+            pass(&scene.sim, 10).await;
+            let open = Request::post_in(scene.doc, "/runs?alone=true", json!({"wait_ms": 0}));
+            let run = scene.ada.require::<RunOpened>(laptop, &open).await.unwrap().run;
+            cut_off(&scene.sim, &[laptop], -i32::from(began_offline));
+            pass(&scene.sim, 10).await;
+            let scene = Scene { run, sim: scene.sim.clone(), ada: scene.ada.clone(), ..*scene };
+            scene.edit(&scene.ada, laptop, "Pay", "Settle").await;
+            cut_off(&scene.sim, &[laptop], 1);
+            scene.save_on(scene.homes[1]).await;
+            pass(&scene.sim, 10).await;
+            scene.expect_refusal(laptop).await;
+            cut_off(&scene.sim, &[laptop], -1);
+            pass(&scene.sim, 5).await;
+            assert!(scene.revert(laptop, 10_000).await.unwrap().saved);
+            assert_eq!(scene.read(laptop).await.text, ORIGINAL.replace("30", "90"));
+        });
+    }
+}
+
+#[test]
+fn a_run_that_closed_before_a_server_died_is_known_whole_after_any_restarts() {
+    for (servers, restarts, asked) in [(3, 1, 0), (3, 1, 1), (3, 2, 0), (5, 2, 1)] {
+        play_one(servers, Ask::Clause, async move |scene| {
+            scene.save_on(scene.homes[0]).await;
+            scene.close(scene.homes[0]).await;
+            pass(&scene.sim, 10).await;
+            scene.stop(scene.homes[2]);
+            pass(&scene.sim, 10).await;
+            for &peer in &scene.homes[..restarts] {
+                scene.stop(peer);
+                scene.start(peer);
+                pass(&scene.sim, 10).await;
+            }
+            scene.expect_revert(scene.homes[asked], 1_000).await;
+        });
+    }
+}
+
+#[test]
+fn one_that_a_forgetful_holder_has_closed_is_not_and_the_refusal_says_why() {
+    play_one(3, Ask::Clause, async |scene| {
+        scene.forget_on_an_old_disk().await;
+        scene.close(scene.homes[0]).await;
+        pass(&scene.sim, 15).await;
+        for peer in [scene.homes[0], scene.homes[2]] {
+            let revert = Request::post_in(scene.doc, "/reverts", json!({"run": scene.run, "clause": "2"}));
+            let answer = scene.ada.ask::<RevertReply>(peer, &revert, None).await;
+            let Err(Failed::Refused(error)) = answer.result else { panic!("p{peer} has not refused") };
+            let said = error.message;
+            assert!(["has restarted", "retract drain", "whole run"].iter().all(|it| said.contains(it)), "{said}");
+        }
+        scene.start(scene.homes[1]);
+        scene.expect_revert(scene.homes[2], 10_000).await;
     });
 }
 

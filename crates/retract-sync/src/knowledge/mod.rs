@@ -11,7 +11,7 @@
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
 //! | `saved` | Whether silent peers may hide a saved change of one document | Per request and link |
 //! | `alarms` | The lost edits that no copy of their document can tell of | On every server's disk |
-//! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
+//! | `ends` | Which runs it has all of | On disk, as a version of each document |
 //! | `strangers` | Who may have saved more, although the list does not lead to them | Not at all |
 //! | `roll_call` | The same from the holder's side, at once and on disk | Per link |
 //!

@@ -12,6 +12,8 @@
 //! | Two servers off the list | Is a holder that has restarted, and met neither | Each holder's [`Unmet`] |
 //! | A laptop | Has lost data or restarted, and the laptop has not shown its copies since | The roster |
 //!
+//! What a holder may have forgotten is no doubt about a run whose close this peer had checked before.
+//!
 //! A doubt ends when the work has reached some holder, perhaps after that has answered. So all are then asked again.
 //! journal/all-saved-work.md has the argument.
 
@@ -47,11 +49,13 @@ pub(crate) struct Round {
     doubted: BTreeSet<PeerId>,
     /// Pairs of a server and a laptop that had nothing saved between them alone.
     apart: BTreeSet<(PeerId, PeerId)>,
+    /// It is about a run whose close [has been checked](super::ends).
+    pub has_ended: bool,
 }
 
 impl Round {
     pub fn new(asked: Stamp) -> Self {
-        Self { asked, doubted: BTreeSet::new(), apart: BTreeSet::new() }
+        Self { asked, doubted: BTreeSet::new(), apart: BTreeSet::new(), has_ended: false }
     }
 }
 
@@ -78,7 +82,11 @@ impl Node {
         laptops
             .retain(|&peer| !(self.links.is_laptop(peer) && self.link_may_write(peer, doc)) || is_silent(self, peer));
 
-        let mut hiders = BTreeSet::from_iter(servers.iter().copied().filter(|it| self.may_have_only_copy(doc, *it)));
+        // What others have forgotten of such a run is here. A laptop can have gone on with it, though.
+        let has_ended = round.has_ended && laptops.iter().all(|laptop| is_patient && awaited.contains(laptop));
+        let is_here = |server: PeerId| has_ended && !self.may_hold_own_loss(server);
+        let hiders = servers.iter().copied().filter(|it| !is_here(*it) && self.may_have_only_copy(doc, *it));
+        let mut hiders = BTreeSet::from_iter(hiders);
         hiders.extend(laptops.iter().filter(|laptop| self.is_awaited_for(doc, **laptop)));
         hiders.extend(self.forgotten_strangers(doc));
         round.doubted.extend(&hiders);
@@ -144,6 +152,29 @@ impl Node {
         self.member(server).is_some_and(is_alone)
             || self.own_unmet().includes(server)
             || self.possible_holders(doc).iter().filter(|holder| **holder != server).any(may_have_forgotten)
+    }
+
+    /// This peer has lost data, and the server has not shown its copies since.
+    fn may_hold_own_loss(&self, server: PeerId) -> bool {
+        let has_yet_to_show = |member: &Member| self.losses_unshown_by(member).any(|(_, loser)| loser == self.me);
+        self.knowledge.losses.is_unannounced || self.member(server).is_some_and(has_yet_to_show)
+    }
+
+    /// Why the peers that [`Self::seek_all_saved`] gave may hide a change, and how to end that.
+    pub(crate) fn explain_hiders(&self, hiders: &[PeerId]) -> String {
+        let has_laptop = hiders.iter().any(|peer| self.member(*peer).is_some_and(Member::is_laptop));
+        let is_on_laptop = self.own_entry().is_laptop();
+        let cause = match self.count_machines(hiders) {
+            _ if is_on_laptop && self.links.open.is_empty() => "this laptop is offline",
+            1 => "another holder has restarted or lost data since, and may lack what the two had saved",
+            _ => "a change can be saved on two of them alone",
+        };
+        let remedy = match (is_on_laptop, has_laptop) {
+            (true, _) => "connect this laptop to them, or send the request to a server",
+            (false, true) => "repeat the request once they are back online",
+            (false, false) => "bring the machine back, or have an administrator give it up with `retract drain`",
+        };
+        format!("{cause}; {remedy}")
     }
 
     /// A holder that was the last one up can have seated two others, saved with them, and forgotten it. A large cluster
