@@ -98,7 +98,7 @@ test("keeping a run's only passage is not reported as a revert that had been mad
   await world.cluster.author("Ben").rewrite(doc, "Correct", [["60", "45"]]);
   const ana = await world.open("Ana", 0, { doc, run });
   await ana.page.getByRole("radio", { name: /^Keep as it reads now/ }).check();
-  await ana.button("Take back the run, keep the text").click();
+  await ana.button("Take back 1 run but no words, keep 1").click();
   await ana.shows("The text stays as it reads.", ".receipt");
   await world.agreeOn("Pay within 45 weeks.", doc, [ana]);
 });

@@ -259,9 +259,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
         >
           {review.actions.doing.value === run.run
             ? "Taking back…"
-            : taken
-              ? `Take back ${count(taken, "change")}${kept ? `, keep ${kept}` : ""}`
-              : "Take back the run, keep the text"}
+            : `Take back ${taken ? count(taken, "change") : "1 run but no words"}${kept ? `, keep ${kept}` : ""}`}
         </Act>
         {open.length > 0 && !isImport(run) && (
           <Act
