@@ -16,6 +16,7 @@ Found by a tester of the editor. None loses text, and none has a cost. `web/test
 | Tab in a table's last cell left the page | | It adds a row (`cells.test.ts`), or in a Word file goes to the line below |
 | A typist saw her own cursor as a colleague's | Her other tabs and last connection are clients like any | Her own author has no cursor |
 | A pasted link lost its `doc` at sign-in | Only its token was read | It is read as a route |
+| A click on a button of a comment's card could do nothing. Continuous integration found it. | The press made the card active, which moved it from under the pointer | It becomes active at the click (`drafts.test.ts`) |
 | A bad pattern said "Replaced 0 matches" | | It says that it is not valid |
 
 **Not reproduced,** in one try each on 0.6.0: the label flickering during ten seconds of typing with two of three holders killed, and History dropping "Undone by" from a restore after a later revert of its run.

@@ -183,12 +183,10 @@ test(`a receipt counts what was taken back and what was kept (seed ${SEED})`, as
     await visit([ana], { doc, run });
     const kept = new Set([below(5), below(5), below(5)]);
     await ana.button("Take back 5 changes").waitFor();
-    for (const index of kept)
-      await ana.page
-        .locator(".kept-card", { hasText: terms[index] })
-        .last()
-        .getByRole("radio", { name: /^Keep/ })
-        .check();
+    const cards = [...kept].map((index) => ana.page.locator(".kept-card", { hasText: terms[index] }).last());
+    for (const card of cards) await card.getByRole("radio", { name: /^Keep/ }).check();
+    // The next preview takes the reasons off those cards. That moves the button, and a click just then is rightly refused.
+    for (const card of cards) await expect.poll(() => card.locator(".badge").count()).toBe(0);
     await ana.button(/^Take back clause/).click();
     await ana.shows(
       new RegExp(`Took back ${5 - kept.size} changes by drafter in “1 Terms”, kept ${kept.size}\\.`),

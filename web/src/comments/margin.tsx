@@ -151,12 +151,16 @@ function Card({ id, ...props }: Props & { id: string }) {
     comments.threads.value.find(({ comment }) => comment === id),
     comments.active.value === id,
   ];
+  const isPressed = useRef(false);
   return (
     <li
       class={`thread stack${isActive ? " active" : ""}`}
       data-thread={id}
       tabIndex={0}
-      onFocusIn={() => isActive || comments.activate(id)}
+      // A card that becomes active may move, and the press would then end beside its button.
+      onMouseDown={() => ((isPressed.current = true), setTimeout(() => (isPressed.current = false)))}
+      onFocusIn={() => isActive || isPressed.current || comments.activate(id)}
+      onClickCapture={() => isActive || comments.activate(id)}
     >
       {comments.isOrphan(id) && (
         <p class="caution" role="alert">
