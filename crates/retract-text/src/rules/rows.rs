@@ -342,12 +342,11 @@ pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> 
     outgrown
 }
 
-/// Leaves those to a change of their own, with the holds that came with them and those that the `edit` has written for their sake.
+/// Leaves those to a change of their own, with the holds that have come with them since and those that the `edit` has written for their sake.
 pub(super) fn note_outgrown(draft: &mut Draft, edit: Op, mut claims: OpList) {
     let sight = draft.sight();
     let kept = claims.iter().flat_map(|&op| sight.kept(op)).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
-    let with_it =
-        |hold: &Op| claims.iter().any(|op| sight.view.history.whole_edits((*op).into()).overlap((*hold).into()) > 0);
+    let with_it = |&hold: &Op| claims.iter().any(|&op| sight.clock(op) < sight.clock(hold));
     let mut holds: OpList = kept.flat_map(|it| sight.own_claims(it.marks)).filter(with_it).collect();
     holds.extend(sight.ops_back(draft.last(), edit));
     claims.extend(holds.into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)));

@@ -28,7 +28,7 @@ impl Document {
 /// Shrunk from a random history. Its runs fork, and overwrite each other's words many times.
 #[test]
 fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
-    insert_after_original(";the pay 1,500,", "The non- 1,500 $2. Term.\n\n30 \n\n\nshfeeal 5% non- $2");
+    insert_after_original(";the pay 1,500,", "The non- 1,500 $2. Term.\n\n30 \nshfeeal 5% non- $2");
 }
 
 /// Open bug: `original` takes scraps of a correction for a line of its own, and spares them.
@@ -51,7 +51,7 @@ fn insert_after_original(correction: &'static str, wanted: &str) {
     document.send_each(ann, &[(6, 0, "n"), (7, 0, "-")]);
     document.send_each(agent, &[(0, 26, "")]);
     document.send_on(ann, &early, (6, 0, "n"));
-    document.send_each(agent, &[(0, 0, "Buyer"), (4, 1, ""), (4, 0, "r")]);
+    document.send_each(agent, &[(0, 0, "Buyet"), (4, 1, ""), (4, 0, "r")]);
     document.send_each(ann, &[(0, 5, "Fees are 30 days.\n\n"), (17, 0, "\n\n")]);
     document.send(agent, None, &typed(&[(12, 0, " million"), (26, 2, "pay x"), (4, 7, "x $2")].map(splice)));
     document.send_each(agent, &[(27, 2, ""), (27, 0, "x\n")]);
