@@ -56,8 +56,7 @@ def laptop(i, author, key=KEY, binary=R):
 
 def start(ps, join, *more, binary=R, env=None):
     for p in ps:
-        if "listen" in p:
-            found(p["dir"], p["key"], binary)
+        level = found(p["dir"], p["key"], binary) if "listen" in p else []
         line = [
             binary,
             "peer",
@@ -69,6 +68,7 @@ def start(ps, join, *more, binary=R, env=None):
             p["machine"],
             "--http",
             p["url"].split("//")[1],
+            *level,
             *more,
         ]
         line += (["--listen", p["listen"]] if "listen" in p else []) + (

@@ -93,6 +93,9 @@ impl Showing<'_> {
             if own.is_empty() {
                 continue;
             }
+            // On one line, P ÷ a/b would divide by b too.
+            let is_divisor = item.tag_name().name() == "f" && out.trim_end().ends_with(['÷', '/', '∕', '^']);
+            let own = if is_divisor { grouped(own) } else { own };
             let is_term = |c: char| c.is_alphanumeric() || "_^.".contains(c);
             if (is_built || follows_built) && out.ends_with(is_term) && own.starts_with(|c| c != '.' && is_term(c)) {
                 out.push(' ');

@@ -145,6 +145,11 @@ fn words_that_are_kept_whole_cannot_move_unnoticed() {
 }
 
 #[test]
+fn a_fraction_that_divides_is_in_brackets() {
+    assert_eq!(Draft::of(&holding(&math("'P÷'f{num{'a'}den{'b'}}"))).numbered(), "Pay P÷(a/b) now.\n");
+}
+
+#[test]
 fn a_diagram_reads_as_its_words() {
     let words = "<dataModel><pt><t><p><r><t>Parent</t></r></p></t></pt></dataModel>";
     let file = holding(r#"<w:r><w:drawing><relIds r:dm="data"/></w:drawing></w:r>"#);
