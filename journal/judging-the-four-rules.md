@@ -59,3 +59,11 @@ From seed 71,000,000, on the released engine with only its rules number raised, 
 | `uncontested` | 5 | 2 |
 
 So rule 4 nearly held already. Three of its seven were pastes, and three were letters typed again while a revert or a colleague was at work on their word.
+
+## What it still cannot see
+
+A second reader found these. They are not mended.
+
+- It does not know where a hidden letter lies. So letters that stay away count as told if any entry or formed word has them, which a single `s` or digit nearly always meets.
+- It follows letters and digits, and no signs.
+- A word that was typed back, or a letter that was typed again while it only stayed, is left to the older kind `typed-word-lost`.

@@ -1,7 +1,7 @@
 use retract_traffic::FaultKind::{self, *};
 use retract_traffic::trace::Trace;
 use retract_traffic::{
-    Counts, Ingredient, NewEngine, Pen, Product, Tally, Vocabulary, renamings, tell, trial, try_seed,
+    Counts, Ingredient, NewEngine, Pen, Product, Tally, Vocabulary, failures, renamings, tell, trial, try_seed,
 };
 
 const ENGINE: NewEngine = &Product::boxed;
@@ -75,10 +75,13 @@ fn the_stories_that_once_failed_keep_the_rules_and_end_in_their_text() {
         // A story with a race was told with its ties falling one way.
         let as_told = renamings(ENGINE).find(|it| tell(it, &story).lines().last() == told.lines().last());
         let engine = as_told.unwrap_or_else(|| panic!("{told}\nis now\n{}", tell(ENGINE, &story)));
-        let found = trial(&engine, &story).err();
+        let has_race = told.lines().any(|line| line.starts_with("split") || line.starts_with("meanwhile"));
         let open = told.lines().find_map(|line| line.strip_prefix("# open: "));
-        let kind = found.as_ref().map(|failure| format!("{:?}", failure.fault.kind));
-        assert_eq!(kind.as_deref(), open, "{}", found.map_or(told.to_owned(), |failure| failure.to_string()));
+        let with_any_ties = has_race.then(|| failures(ENGINE, &story).into_iter().next());
+        for found in [trial(&engine, &story).err()].into_iter().chain(with_any_ties) {
+            let kind = found.as_ref().map(|failure| format!("{:?}", failure.fault.kind));
+            assert_eq!(kind.as_deref(), open, "{}", found.map_or(told.to_owned(), |failure| failure.to_string()));
+        }
     }
 }
 
