@@ -22,11 +22,20 @@ The numbers are shrunk stories that pass, besides the listed one that each of th
 | A deleted paragraph is not struck by a word that came later | 1 listed |
 | Letters that are retyped in a run's own word are mended | 1 listed, 1 open test |
 | A repair takes no half-typed word for a written one, and ousts no original of a long replacement | 2 listed, 3 |
-| A parting key lets go of every value that only the page relies on. A hyphen goes with its word. | 4 |
+| A parting key lets go of every value that only the page relies on, and of its later holds. A hyphen goes with its word. | 5 |
 | New words follow what was just erased, not the run's older words. A hold whose reason others deleted is settled. | 9 |
 | `60 $` is no value at a colleague's caret. An erased slip is no cut. A splice goes where its keys would. | 8 |
 | Settled holds are not replaced either | 3 |
 | A mend ends its own first keys' covers. A sentence may go with its blank. | 2 |
+
+Whole counts from seed 71,000,000, of stories with a fault other than a breach of the four rules. The later figures include that day's changes to choices and repairs.
+
+| Stories | Before | After | Newly failing |
+| --- | --- | --- | --- |
+| 1,500 plain | 40 | 28 | 71000513 |
+| 800 with every ingredient | 71 | 57 | 71000019, 71000301, 71000310, 71000622 |
+
+Those five were not traced to a change. The aim of 1% and 3% is missed.
 
 ## Options
 
@@ -46,6 +55,7 @@ The numbers are shrunk stories that pass, besides the listed one that each of th
 ## Wrong guesses
 
 - Judging by the text alone that a typist began before a word ended one doubled space, and glued `890` to the next word in another story. It was taken out.
+- Letting a repair ignore the covers of a claim that came between two backspaces, and keep left-over blanks, was taken out again. It was meant for `60 $`, which is now parted at the origin.
 - Withdrawing an edit does not withdraw its claims. A mend has to release them.
 - One listed story passed as soon as the rules number rose, because a run's name decides ties. It still had its fault under other names.
 
