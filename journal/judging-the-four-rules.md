@@ -60,6 +60,17 @@ From seed 71,000,000, on the released engine with only its rules number raised, 
 
 So rule 4 nearly held already. Three of its seven were pastes, and three were letters typed again while a revert or a colleague was at work on their word.
 
+## After the first fixes
+
+With the audit, the marks and the first fixes of claims and choices. The later figures are by the mended judge, so they are not strictly comparable.
+
+| Stories from seed 71,000,000 | With a breach: before | After | With an older kind: before | After |
+| --- | --- | --- | --- | --- |
+| The first 700 with every ingredient | 32 | 5 | 60 | 49 |
+| The first 600 plain ones | 4 | 0 | 16 | 12 |
+
+Two of the five are new, both settlements with `keep`. The audit, with the judge's two mends of how it looks for a missing word, ended 60 of the 61 `silent` stories and all 16 plain ones.
+
 ## What it still cannot see
 
 A second reader found these. They are not mended.
