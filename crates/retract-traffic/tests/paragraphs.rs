@@ -27,6 +27,11 @@ fn paragraphs_of_markdown_stay_whole_and_under_their_headings() {
 }
 
 #[test]
+fn so_does_one_that_is_moved_after_a_line_which_was_typed_before_the_next() {
+    has_only(&[], &Product::boxed, Stories { stories: 1, seed: 5_002_855, ..PLAIN });
+}
+
+#[test]
 fn so_do_those_of_a_word_document() {
     has_only(&[], &Product::with_file, Stories { word: true, ..PLAIN });
 }

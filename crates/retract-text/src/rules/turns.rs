@@ -151,7 +151,13 @@ fn awaits_words(sight: Sight, at: u32) -> bool {
     let is_enter = || history.written(key.into()).each().all(|slot| is_line_end(history.char(slot)));
     let left_empty_line =
         || starts_line(sight, at) || sight.shown_from(at + 1, true).next().is_none_or(|(c, ..)| is_line_end(c));
-    !sight.is_own(key.chain) && sight.is_last_edit(key) && is_enter() && left_empty_line()
+    // The blank line after her own words, before a line that was there, only sets the two apart.
+    let ends_own_line = || {
+        let is_hers = |it: &(char, Slot, _)| sight.run_of(it.1.chain) == sight.run_of(key.chain);
+        let mut above = sight.shown_from(at, false).take(2).take_while(is_hers);
+        above.any(|it| !is_line_end(it.0)) && sight.shown_from(at + 1, true).next().is_some_and(|it| !is_line_end(it.0))
+    };
+    !sight.is_own(key.chain) && sight.is_last_edit(key) && is_enter() && left_empty_line() && !ends_own_line()
 }
 
 /// Whether the line end at an offset came with the text after it, or moves without the text before it.
