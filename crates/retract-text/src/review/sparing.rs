@@ -86,7 +86,7 @@ impl Survey<'_> {
         let cells = window.around(&passage.margin, VALUE_CONTEXT as u32, &window.all());
         let (now, shows) = (window.read(&cells, &self.scene.lens(When::Now)), |cell: usize| window.cells[cell].visible);
         let kept = Rewrite::to(window.read(&cells, &decided));
-        let own = kept.with_changes(&now, passage.reach.clone(), |cell| passage.margin.contains(&cell));
+        let own = kept.with_changes(&now, passage.reach.clone(), |_| true);
         let (lenses, within) = (&[&decided], cells.clone());
         let leeway = Leeway { lenses, own, within, is_due: &shows, is_left: &|_| false, may_show: &shows };
         let mended = self.with_whole_words(passage, kept, &cells, &leeway);

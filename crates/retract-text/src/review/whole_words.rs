@@ -115,11 +115,7 @@ impl Survey<'_> {
     fn rivals_of(&self, window: &Window, word: &[u32]) -> Option<Vec<Vec<usize>>> {
         let slots = Vec::from_iter(word.iter().map(|&cell| window.cells[cell as usize].slot));
         let own = word[0] as usize..word[word.len() - 1] as usize + 1;
-        if word.len() > LONGEST_WORD
-            || !affords(word.len())
-            || self.is_in_a_row(&slots)
-            || self.is_of_one_splice(window, word, &own)
-        {
+        if word.len() > LONGEST_WORD || !affords(word.len()) || self.is_plainly_written(window, word, &slots) {
             return None;
         }
         let written = written_at(&self.scene.past, slots[0], slots[slots.len() - 1])?.words;
@@ -129,8 +125,9 @@ impl Survey<'_> {
         Some(written.iter().filter_map(|word| word.iter().map(|slot| cells.get(slot).copied()).collect()).collect())
     }
 
-    /// Whether some slots are a whole word in the middle of text that was written in a row, as nearly all are.
-    fn is_in_a_row(&self, slots: &[Slot]) -> bool {
+    /// Whether a word lies whole in the middle of text that was written in a row, or one edit wrote it and left it so.
+    /// Nearly all do, and then no history is read.
+    fn is_plainly_written(&self, window: &Window, word: &[u32], slots: &[Slot]) -> bool {
         let (history, first, last) = (self.scene.view.history, slots[0], slots[slots.len() - 1]);
         let next = |slot: &Slot| {
             let next = Slot { n: slot.n + 1, ..*slot };
@@ -143,21 +140,18 @@ impl Survey<'_> {
         let after = std::iter::successors(next(&last), next).take(VALUE_CONTEXT).map(|slot| history.char(slot));
         let (start, end) = (before.len(), before.len() + slots.len());
         let text = Vec::from_iter(before.into_iter().chain(slots.iter().map(|&it| history.char(it))).chain(after));
+        let is_known = |side: &[char]| side.len() == VALUE_CONTEXT || side.iter().any(|c| c.is_whitespace());
+        let is_of_one_splice = || {
+            let (writer, own) = (history.writer(first), word[0] as usize..word[word.len() - 1] as usize + 1);
+            let context = window.around(&own, VALUE_CONTEXT as u32, &window.all());
+            history.writer(last) == writer
+                && history.written(writer.into()).len() > 1
+                && !history.is_aside(writer)
+                && window.read(&context, &self.scene.lens(When::After(Edits::from_elem(writer, 1)))).has_value(word)
+        };
         slots.windows(2).all(|pair| history.is_row(pair[0], pair[1]))
-            && [&text[..start], &text[end..]]
-                .iter()
-                .all(|side| side.len() == VALUE_CONTEXT || side.iter().any(|c| c.is_whitespace()))
             && [start, end].into_iter().all(|at| !joins(&text[..at], &text[at..]))
-    }
-
-    /// Whether one edit wrote all of a word, and left it so.
-    fn is_of_one_splice(&self, window: &Window, word: &[u32], own: &Cells) -> bool {
-        let (history, writer) = (self.scene.view.history, window.cells[own.start].writer);
-        let context = window.around(own, VALUE_CONTEXT as u32, &window.all());
-        word.iter().all(|&cell| window.cells[cell as usize].writer == writer)
-            && history.written(writer.into()).len() > 1
-            && !history.is_aside(writer)
-            && window.read(&context, &self.scene.lens(When::After(Edits::from_elem(writer, 1)))).has_value(word)
+            && ((is_known(&text[..start]) && is_known(&text[end..])) || is_of_one_splice())
     }
 }
 
@@ -256,7 +250,10 @@ impl Mender<'_> {
         let Rewrite { hides, shows: shown, blanks, anew, .. } = &mut *self.rewrite;
         anew.retain(|it| it.0 != cell);
         [&mut *hides, &mut *shown, blanks].into_iter().for_each(|all| all.retain(|&it| it != cell));
-        if self.leeway.lenses.iter().any(|lens| lens.shows(&self.window.cells[cell]) != shows) {
+        // What an earlier choice wrote must go with that, and yield to its twin.
+        let (own, history) = (&self.window.cells[cell], self.leeway.lenses[0].view().history);
+        let count = if history.chain(own.slot.chain).edits_text { self.leeway.lenses.len() } else { 1 };
+        if self.leeway.lenses[..count].iter().any(|lens| lens.shows(own) != shows) {
             insert(if shows { shown } else { hides }, cell);
         }
     }

@@ -3,7 +3,7 @@
 use super::replica::{created, fresh};
 use super::review::story;
 use super::steps;
-use crate::{ChangeId, Choice, Choices, Document, KeptKind, OwnUndo, Patience, RunId, Selection};
+use crate::{ChangeId, Choice, Choices, Document, KeptKind, OwnUndo, Patience, RunId, Selection, Why};
 
 fn span(edit: ChangeId) -> Selection {
     Selection::Span { first: edit, last: edit }
@@ -277,4 +277,27 @@ fn a_review_stays_given_up_although_another_has_run_inside_it() {
     let revert = document.take_back(agent);
     let cut_short = Patience::Steps(10).review(|| (document.report(revert), Patience::BRIEF.review(|| ())));
     assert!(cut_short.is_none());
+}
+
+#[test]
+fn what_a_server_has_no_time_to_repair_stays_marked() {
+    const LINES: usize = 60;
+    let (mut document, agent, lawyer) = story(&"Pay in days.\n".repeat(LINES), &[], &[]);
+    (0..LINES).rev().for_each(|line| _ = document.splice(agent, 13 * line + 7, 0, "30+15 "));
+    let kim = document.start("kim");
+    for at in (0..LINES).flat_map(|line| [19 * line + 3; 100]) {
+        [(0, " q"), (2, "")].into_iter().for_each(|(delete, insert)| _ = document.splice(kim, at, delete, insert));
+    }
+    let mut reviewers = document.clone();
+    reviewers.take_back(agent);
+    for start in (0..LINES).map(|line| 19 * line) {
+        [(7, "60"), (10, "10")].into_iter().for_each(|(at, new)| _ = document.splice(lawyer, start + at, 2, new));
+    }
+    document.pull(&reviewers);
+    while document.reconcile().is_some() {}
+    let text = document.agreed_text();
+    let [whole, formed] = ["Pay in 60 10 days.", "Pay in 6010 days."].map(|it| text.matches(it).count());
+    let marked = document.places().check.iter().filter(|it| it.why == Why::Merged && it.text == "6010").count();
+    assert_eq!((whole + formed, marked), (LINES, formed), "{text}");
+    assert!(whole > 0 && formed > 0, "the time must run out on the way: {whole} are whole");
 }

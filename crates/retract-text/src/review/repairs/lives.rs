@@ -2,6 +2,7 @@
 //! text of any release.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use retract_prose::is_letter;
 use smallvec::SmallVec;
@@ -151,14 +152,36 @@ fn is_freed(strip: &Strip, word: &Unit, key: Op) -> bool {
 
 /// Whether a colleague was typing on inside a word while a `key` formed it.
 fn was_half_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
-    let (view, history, cells) = (strip.view, strip.view.history, &strip.cells);
-    word.cells().windows(2).any(|pair| {
-        let left = &cells[pair[0]];
-        cells[pair[0] + 1..pair[1]].iter().any(|next| {
-            history.is_row(left.slot, next.slot)
-                && view.standing(left.writer) == view.standing(next.writer)
-                && !(past.includes(key, next.writer) || past.saw(next.writer, key))
-        })
+    word.cells().windows(2).any(|pair| is_typed_on(strip, past, pair[0]..pair[1], key))
+}
+
+/// The same, or typing on at its end, or erasing in it.
+fn was_being_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
+    let (view, cells, last) = (strip.view, &strip.cells, *word.span().end());
+    let goes_on = |next: usize| is_letter(cells[next].char) && is_typed_on(strip, past, last..next + 1, key);
+    let is_erased_through = |next: usize| {
+        let earlier = strip.marking(&cells[last], MarkKind::Delete).filter_map(|op| key_before(view, op));
+        let mut earlier = earlier.filter(|&op| strip.marking(&cells[next], MarkKind::Delete).any(|it| it == op));
+        !cells[next].char.is_whitespace() && earlier.any(|op| !past.saw(op, key))
+    };
+    let next = (last + 1..cells.len()).find(|&it| view.history.is_row(cells[last].slot, cells[it].slot));
+    let is_slip = |&index: &usize| {
+        let mut erasers =
+            strip.marking(&cells[index], MarkKind::Delete).filter(|op| op.chain == cells[index].slot.chain);
+        erasers.any(|op| !past.includes(key, op) && !past.saw(op, key))
+    };
+    was_half_typed(strip, past, word, key)
+        || word.cells().iter().any(is_slip)
+        || next.is_some_and(|next| goes_on(next) || is_erased_through(next))
+}
+
+/// Whether the row of the first of some cells goes on among the others, by an edit that raced a `key`.
+fn is_typed_on(strip: &Strip, past: &Past, cells: Range<usize>, key: Op) -> bool {
+    let (view, left) = (strip.view, &strip.cells[cells.start]);
+    strip.cells[cells.start + 1..cells.end].iter().any(|next| {
+        view.history.is_row(left.slot, next.slot)
+            && view.standing(left.writer) == view.standing(next.writer)
+            && !(past.includes(key, next.writer) || past.saw(next.writer, key))
     })
 }
 
@@ -175,14 +198,25 @@ pub(in crate::review) fn written_at(past: &Past, first: Slot, last: Slot) -> Opt
     let (view, strip) = (past.view, Strip::around_slots(past, first, last)?);
     let lives = Some(lives_within_bounds(&strip, past)).filter(|(_, is_whole)| *is_whole)?.0;
     let run = |index: &usize| view.history.chain(strip.cells[*index].slot.chain).run;
+    let is_of_one_run = |unit: &Unit| unit.cells().iter().all(|it| run(it) == run(&unit.cells()[0]));
     let is_part = |unit: &Unit| {
-        let mut finished = lives.iter().filter(|(_, life)| !life.finishers.is_empty());
-        finished.any(|(whole, _)| unit.cells().iter().all(|index| whole.cells().contains(index)))
+        let counts = |whole: &Unit, life: &Life| {
+            life.is_written(view) && (!life.finishers.is_empty() || (life.since.is_none() && is_of_one_run(whole)))
+        };
+        let mut wholes = lives.iter().filter(|(whole, life)| *whole != unit && counts(whole, life));
+        // Letters that a colleague put against it later have not made it theirs.
+        let (first, writer) = (unit.cells()[0], |index: usize| strip.cells[index].writer);
+        let was_there = |index: &usize| run(index) == run(&first) || past.includes(writer(first), writer(*index));
+        wholes.any(|(whole, _)| {
+            unit.cells().iter().all(|index| whole.cells().contains(index)) && whole.cells().iter().all(was_there)
+        })
     };
-    // Whoever typed on from a word had not finished it, although a colleague may have seen it meanwhile.
-    let is_finished = |unit: &Unit, life: &Life| match life.since {
-        Some(_) => !life.finishers.is_empty(),
-        None => unit.cells().iter().all(|it| run(it) == run(&unit.cells()[0])) && !is_part(unit),
+    // Whoever typed on from a word had not finished it, although a colleague may have seen it meanwhile. Amid racing keys
+    // no edit may have finished it at all.
+    let is_finished = |unit: &Unit, life: &Life| {
+        let is_row = |pair: &[usize]| view.history.is_row(strip.cells[pair[0]].slot, strip.cells[pair[1]].slot);
+        let is_own = if life.since.is_some() { unit.cells().windows(2).all(is_row) } else { is_of_one_run(unit) };
+        !life.finishers.is_empty() || (is_own && !is_part(unit))
     };
     let written = lives.iter().filter(|(unit, life)| life.is_written(view) && is_finished(unit, life));
     let (mut words, mut seams, slot) = (Vec::new(), Vec::new(), |index: usize| strip.cells[index].slot);
@@ -240,12 +274,26 @@ fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
         let previous = history.prev(history.graph.op(change(op).start)).map(|prev| change(prev).start);
         let key = previous.and_then(|it| carets.get(&it)).filter(|it| it.leads_to(strip, places, &before));
         let mut passing = key.and(previous).and_then(|previous| fresh.remove(&previous)).unwrap_or_default();
-        let caret = key.or_else(|| carets.get(&previous?).filter(|_| key_before(view, op).is_some()));
+        // A colleague's letters may have come between two keys. Overwriting begins a new row.
+        let edited = || places.iter().filter(|&&(_, op)| !history.is_aside(op));
+        let [writes, erases] =
+            [true, false].map(|wrote| edited().any(|it| (strip.cells[it.0].writer == it.1) == wrote));
+        let goes_on = |caret: &&Caret| {
+            let is_old = |unit: &&Unit| unit.cells().iter().all(|&it| past.includes(caret.key, strip.cells[it].writer));
+            caret.leads_to(strip, places, &Vec::from_iter(before.iter().filter(is_old).cloned()))
+        };
+        let caret = previous.and_then(|it| carets.get(&it)).filter(goes_on).filter(|_| !(writes && erases));
         let mut row = caret.map(|it| it.row.clone()).unwrap_or_default();
         // What the key before spelt has only passed, and so has what anyone has just spelt, if this key ends it.
         for (unit, life) in lives.iter_mut().filter(|(unit, it)| !it.finishers.is_empty() && !after.contains(unit)) {
-            let is_recent = |by: &usize| row.first().is_some_and(|first| first <= by) && before.contains(unit);
-            life.finishers.retain(|by| row.last() != Some(by) && !is_recent(by));
+            let (stood, span) = (before.contains(unit), unit.span());
+            let changes_it = |&(index, op): &(usize, Op)| {
+                let (cell, is_written) = (&strip.cells[index], strip.cells[index].writer == op);
+                let follows = history.is_row(strip.cells[*span.end()].slot, cell.slot);
+                span.contains(&index) || (stood && is_written) || (follows && (stood || is_letter(cell.char)))
+            };
+            let is_recent = |by: &usize| row.last() == Some(by) || (stood && row.first().is_some_and(|it| it <= by));
+            life.finishers.retain(|by| !is_recent(by) || !edited().any(changes_it));
         }
         row.drain(..row.len() / SLIP_KEYS);
         row.push(age);
@@ -271,7 +319,8 @@ fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
             }
             life.lasted |= is_freed(strip, &unit, by);
             (life.since, life.has_passed) = (Some(by), false);
-            life.finishers.push(age);
+            let is_finished = view.standing(by) != Standing::Withdrawn && !was_being_typed(strip, past, &unit, by);
+            life.finishers.extend(is_finished.then_some(age));
             passing.push(unit);
         }
         fresh.insert(change(op).start, passing);

@@ -376,20 +376,19 @@ impl<'a> Repairer<'a> {
         formed.retain(|unit| {
             !lives.keys().any(|word| is_part(unit, word) && self.is_raced(strip, word.cells().iter().copied()))
         });
-        let must_stay = |index| self.must_stay(strip, index);
+        let must_stay = |index| self.is_others_letter(strip, index) && !self.is_turned(&strip.cells[index]);
         let repair = (!formed.is_empty()).then(|| tiling::repair(self, strip, &lives, &now, &formed));
         repair.filter(|repair| !repair.hides.iter().copied().any(must_stay) && !self.overrules(strip, &lives, repair))
     }
 
-    /// Whether a cell is a standing letter of another run, which the turned edits have never hidden.
-    fn must_stay(&self, strip: &Strip, index: usize) -> bool {
+    /// Whether a cell is a standing letter of another run.
+    fn is_others_letter(&self, strip: &Strip, index: usize) -> bool {
         let (view, cell) = (self.view, &strip.cells[index]);
         let run = view.history.chain(cell.writer.chain).run;
         cell.char.is_alphanumeric()
             && view.standing(cell.writer) == Standing::InEffect
             && self.turn.held.iter().chain(self.turn.lifted).all(|target| target.run != run)
             && !strip.marking(cell, MarkKind::Delete).any(|op| view.acts(MarkKind::Delete, op))
-            && !self.is_turned(cell)
     }
 
     /// Whether the turned edits wrote a cell, or have hidden it.

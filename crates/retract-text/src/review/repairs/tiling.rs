@@ -5,7 +5,8 @@
 
 use super::Repairer;
 use super::lives::{Life, Lives};
-use super::strip::{Shows, Strip, Unit};
+use super::strip::{Cell, Shows, Strip, Unit};
+use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, would_touch};
 use crate::local::{Aside, Op, RunIx};
 use crate::rules::SHORT;
@@ -100,8 +101,18 @@ pub(super) fn repair<'a>(
             home(&tiling, index).into_iter().for_each(|word| tiling.choose(word));
         }
     }
-    for index in (0..strip.cells.len()).filter(|&index| repairer.must_stay(strip, index)) {
-        tiling.last_home(index, |_| false).into_iter().for_each(|word| tiling.choose(word));
+    for index in (0..strip.cells.len()).filter(|&index| repairer.is_others_letter(strip, index)) {
+        // One that returns brings its word if it was a change to a third run's word.
+        let run = |cell: &Cell| strip.view.history.run_of(cell.slot.chain);
+        let (own, home) = (&strip.cells[index], tiling.last_home(index, |_| false));
+        let is_change = |word: &Unit| {
+            let mut cells = word.cells().iter().map(|&it| &strip.cells[it]);
+            run(own).opening.role != Role::Import
+                && cells.clone().all(|it| !repairer.turned.holds(it.writer))
+                && cells.any(|it| run(it).id != run(own).id)
+        };
+        let is_due = |word: &&Unit| !repairer.is_turned(own) || (is_change(word) && !tiling.is_ousted(word));
+        home.filter(is_due).into_iter().for_each(|word| tiling.choose(word));
     }
     tiling.finish(formed)
 }
