@@ -33,8 +33,10 @@ The parts of one row were not measured apart.
 - The two line-end edits of one move were traced as one passage, which spanned all the text between them. Reviews now pass over them.
 - The tester's moves between the first line and the last still joined clauses. A request spells those as three steps, which moved the ends before the line. They now pad the end too, and the engine writes them as one move.
 - The revert's repair took words without a line end at the end of a text for a short last line, and hid the end above them. It now asks what each run there has seen.
+- Deleting the last line first also covered the next hidden line, if the same run had once deleted a word of that. The drafting judge found it in 2 of 2,200 stories. The run must have deleted that line's last words.
 - A repair by a server could also hide the surplus at the very end. It was left out: a typist who has not yet seen it presses Enter behind the hidden end, and her next paragraph lacks its blank line.
 
 ## What is left
 
-A race at the end can leave one more blank line at the very end of the text. That is nearly all of `Tail`. In about 1 story of 200, nearly always after a race there, a gap is uneven or two paragraphs share a line.
+A race at the end can leave one more blank line at the very end of the text. That is nearly all of `Tail`. In other stories a gap is uneven or two paragraphs share a line.
+Of 3,000 fresh ones from seed 5,000,000, 111 had `Tail`, 25 `Blank`, 11 `Joined` and 1 `Misplaced`. By then an Enter was no longer turned past a colleague's last one, which costs some.

@@ -55,8 +55,13 @@ fn without_own_end(sight: Sight, offset: u32, last: Slot) -> Option<Vec<Hidden>>
     let after = hidden(sight, from, true, LONGEST_PARAGRAPH).skip_while(|it| is_at_start && is_line_end(it.char));
     let mut after = after.peekable();
     line.extend(std::iter::from_fn(|| after.next_if(|it| !ends_line(it))));
-    let has_own_end = !is_at_start && after.next().is_some_and(|it| it.state == State::Taken);
-    (!has_own_end && line.iter().any(is_taken_word)).then_some(line)
+    // At the start of a line, one whose end someone else has deleted is theirs.
+    let has_own_end =
+        after.next().is_some_and(|it| if it.state == State::Taken { !is_at_start } else { starts_line(sight, offset) });
+    // Whoever deleted its last words has struck it.
+    let cuts = line.iter().flat_map(|it| sight.markers(sight.marks_of(it.slot), it.slot.n, MarkKind::Delete));
+    let last = cuts.max_by(|a, b| sight.view.history.by_age(a, b))?;
+    (!has_own_end && sight.is_own(last.chain) && line.iter().any(is_taken_word)).then_some(line)
 }
 
 impl Struck {

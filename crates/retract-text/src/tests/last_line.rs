@@ -136,3 +136,15 @@ fn any_two_moves_by_request_leave_whole_lines_when_one_is_taken_back() {
         }
     }
 }
+
+#[test]
+fn deleting_the_last_line_keeps_no_later_one_away_that_someone_else_has_deleted() {
+    for deletion in [vec![(0, 9, String::new())], Vec::from_iter((0..9).rev().map(|at| (at, 1, String::new())))] {
+        let mut document = created("Pay now.\nSend it by post.\n");
+        let lee = document.run_of_splices("lee", &vec![(16, 8, String::new())]);
+        let agent = document.run_of_splices("agent", &vec![(9, 9, String::new())]);
+        deletion.iter().for_each(|&(at, delete, _)| _ = document.splice(lee, at, delete, ""));
+        document.take_back(agent);
+        assert_eq!(document.text(), "Send it.\n");
+    }
+}
