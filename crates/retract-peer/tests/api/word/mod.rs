@@ -121,7 +121,7 @@ fn a_file_reads_as_words_with_its_numbers_and_objects_beside_them() {
 
     let paragraphs = ben.get("/paragraphs")["paragraphs"].take();
     assert_eq!(paragraphs[4]["objects"], json!([{"at": ada.at("\u{fffc}"), "kind": "field", "shown": "1.2"}]));
-    assert_eq!(paragraphs[9]["cell"], json!({"table": 0, "row": 1, "column": 1, "span": 1}));
+    assert_eq!(paragraphs[9]["cell"], json!({"table": 0, "row": 1, "column": 1, "span": 1, "skipped": 0}));
     assert_eq!(paragraphs[10]["locked"], json!([{"at": ada.at("Acme"), "len": 4}]));
     assert_eq!(ben.get("/paragraphs?start=6&end=7")["paragraphs"], json!([paragraphs[1]]));
     assert_eq!(ben.export(json!({})), contract());
