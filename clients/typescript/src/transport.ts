@@ -293,7 +293,7 @@ export class Transport {
 
   async #retry(route: string, waitMs: number, body: string | undefined, probes: Probes, tries: Tries): Promise<Reply> {
     let deadline = performance.now() + (this.#options.patienceMs ?? 15_000) + ROUND_TRIPS * this.#line.roundTripMs;
-    let prolonged = false;
+    let mayProlong = true;
     let hasLeft = false;
     let pause = 20;
     let strangers = 0;
@@ -323,6 +323,8 @@ export class Transport {
         ? new Lost("it does not answer", false)
         : await this.#attempt(url, route, body, tries, probes, { pulse, limit, dueMs });
       if (body !== undefined) tries.note(url, answer);
+      // A late probe may show that silence was only a slow line. An answer has settled that.
+      mayProlong &&= answer instanceof Lost;
       let cause = "not saved";
       let asked: number | undefined;
       if (answer instanceof Lost) {
@@ -385,9 +387,9 @@ export class Transport {
         const wait = asked || pause * (0.5 + Math.random());
         if (performance.now() + wait >= deadline) {
           if (asked) throw unsaved ?? new Overloaded(`${url}: ${cause}`, asked, uncertain);
-          if (prolonged || !(await probes.answerLate()))
+          if (!mayProlong || !(await probes.answerLate()))
             throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain);
-          [prolonged, deadline] = [true, performance.now() + wait];
+          [mayProlong, deadline] = [false, performance.now() + wait];
         }
         await new Promise((resolve) => setTimeout(resolve, wait));
         pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
