@@ -12,6 +12,6 @@
 
 ## Later: ask there too
 
-Those 3 were still answered wrongly, in silence. Two lines are now related if each has lost over three words and a third of its words to new ones, and a line is like another's old one with two thirds of the words in common.
+Those 3 were still answered wrongly, in silence. Two lines are now related if each has lost over three words and a third of its words to new ones, and a line is like another's old one with over two thirds of the words in common.
 None of the 1,704 clauses is then taken back wrongly, and 815 are asked about where 728 were. So a run that rewrites two lines wholly is asked about, since its bytes are those of the move.
 The test's bound on needless questions now leaves those runs out. Of the other 514 clauses in place, none is asked about.

@@ -113,7 +113,7 @@ impl Changed {
             let (between, total) = (apart(new, old)?, new.len() + old.len());
             let only_differs_in_length = between == new.len().abs_diff(old.len());
             let phrase = if has_left || only_differs_in_length { (2 * LONGEST_PHRASE).min(total / 3) } else { 0 };
-            let mut is_nearest = between <= phrase || 3 * between <= total;
+            let mut is_nearest = between <= phrase || 3 * between < total;
             let own = self.old.iter().map(|own| (new, own)).chain(other.new.iter().map(|own| (old, own)));
             for (line, own) in own {
                 if !is_nearest {
