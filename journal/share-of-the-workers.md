@@ -20,7 +20,7 @@ A draft of 1,000 edits in an aged document takes up to 1.4 s of the processor.
 
 ## What was tried
 
-One run each, on the slowed cores.
+One run each, on the slowed cores. The changed builds had no link-time optimisation.
 
 | Build | 65% taken | 45% taken |
 | --- | --- | --- |
