@@ -334,6 +334,14 @@ impl History {
         left.filter(|&left| self.follows(Slots::from(left), slot.into()))
     }
 
+    /// The character that its run wrote next, directly after a slot. `None` also if a forked run has several.
+    pub fn row_after(&self, slot: Slot) -> Option<Slot> {
+        let next = self.run_of(slot.chain).chains.iter().map(|&chain| Slot { chain, n: slot.n + 1 });
+        let mut next =
+            next.filter(|&it| self.chain(it.chain).numbers::<false>().contains(&it.n) && self.is_row(slot, it));
+        next.next().filter(|_| next.next().is_none())
+    }
+
     pub fn is_row(&self, left: Slot, right: Slot) -> bool {
         left.n + 1 == right.n && self.row_before(right) == Some(left)
     }

@@ -129,11 +129,7 @@ impl Survey<'_> {
     /// Nearly all do, and then no history is read.
     fn is_plainly_written(&self, window: &Window, word: &[u32], slots: &[Slot]) -> bool {
         let (history, first, last) = (self.scene.view.history, slots[0], slots[slots.len() - 1]);
-        let next = |slot: &Slot| {
-            let next = Slot { n: slot.n + 1, ..*slot };
-            (history.chain(slot.chain).numbers::<false>().contains(&next.n) && history.is_row(*slot, next))
-                .then_some(next)
-        };
+        let next = |&slot: &Slot| history.row_after(slot);
         let before = std::iter::successors(history.row_before(first), |&slot| history.row_before(slot));
         let mut before = Vec::from_iter(before.take(VALUE_CONTEXT).map(|slot| history.char(slot)));
         before.reverse();

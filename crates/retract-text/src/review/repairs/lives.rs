@@ -166,8 +166,8 @@ fn was_being_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
     };
     let next = (last + 1..cells.len()).find(|&it| view.history.is_row(cells[last].slot, cells[it].slot));
     let is_slip = |&index: &usize| {
-        let mut erasers =
-            strip.marking(&cells[index], MarkKind::Delete).filter(|op| op.chain == cells[index].slot.chain);
+        let is_typists = |op: &Op| view.history.chain(op.chain).run == view.history.chain(cells[index].slot.chain).run;
+        let mut erasers = strip.marking(&cells[index], MarkKind::Delete).filter(is_typists);
         erasers.any(|op| !past.includes(key, op) && !past.saw(op, key))
     };
     was_half_typed(strip, past, word, key)
