@@ -7,7 +7,7 @@ use std::ops::Range;
 use retract_prose::is_letter;
 use smallvec::SmallVec;
 
-use super::strip::{Cell, Shows, Strip, Unit};
+use super::strip::{Cell, Shows, Strip, Unit, is_undone};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View};
 use crate::local::{Aside, Op, Slot};
@@ -196,7 +196,7 @@ pub(in crate::review) struct Written {
 /// That around some slots. `None` if there is too much there to tell.
 pub(in crate::review) fn written_at(past: &Past, first: Slot, last: Slot) -> Option<Written> {
     let (view, strip) = (past.view, Strip::around_slots(past, first, last)?);
-    let lives = Some(lives_within_bounds(&strip, past)).filter(|(_, is_whole)| *is_whole)?.0;
+    let lives = Some(lives_within_bounds(&strip, past, |op| !is_undone(view, op))).filter(|(_, is_whole)| *is_whole)?.0;
     let run = |index: &usize| view.history.chain(strip.cells[*index].slot.chain).run;
     let is_of_one_run = |unit: &Unit| unit.cells().iter().all(|it| run(it) == run(&unit.cells()[0]));
     let is_part = |unit: &Unit| {
@@ -231,17 +231,17 @@ pub(in crate::review) fn written_at(past: &Past, first: Slot, last: Slot) -> Opt
 }
 
 pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
-    lives_within_bounds(strip, past).0
+    lives_within_bounds(strip, past, |_| true).0
 }
 
-/// Also says whether all the changes were read.
-fn lives_within_bounds(strip: &Strip, past: &Past) -> (Lives, bool) {
+/// By the operations that count. Also says whether all their changes were read.
+fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) -> (Lives, bool) {
     let (view, history) = (strip.view, strip.view.history);
     let change = |op: Op| history.graph.change_of(history.lv(op));
     // Each change, with the cells at which its operations worked.
     let mut places = BTreeMap::<u32, Vec<(usize, Op)>>::new();
     for index in 0..strip.cells.len() {
-        for op in strip.edits(index..index + 1) {
+        for op in strip.edits(index..index + 1).into_iter().filter(|&op| counts(op)) {
             places.entry(change(op).start).or_default().push((index, op));
         }
     }

@@ -112,6 +112,11 @@ pub(super) fn is_wordless(view: View, offset: u32) -> bool {
     }) && view.size().chars as usize > WORDLESS
 }
 
+/// Whether an operation is a reviewer's, such as a choice or a repair, and no longer in effect.
+pub(super) fn is_undone(view: View, op: Op) -> bool {
+    !view.history.chain(op.chain).edits_text && view.standing(op) != Standing::InEffect
+}
+
 /// The place after the character before an offset.
 pub(super) fn gap_start(view: View, offset: u32) -> Option<Point> {
     offset.checked_sub(1).map(|left| view.point_after(view.slot_at(left).0)).or_else(|| view.start())
@@ -175,6 +180,7 @@ impl<'v> Strip<'v> {
         let (view, writer) = (past.view, past.view.history.writer(last));
         let run = |op: Op| view.history.chain(op.chain).run;
         let page = Lens::new(past, When::After(Edits::from_elem(writer, 1)));
+        let counts = |cell: &Cell| cell.shows != Shows::No || !is_undone(view, cell.writer);
         let side = |from: Point, forward| {
             let (mut all, mut cells, mut blanks) = (cells_from(view, Some(from), forward), Vec::new(), 0);
             while blanks < CONTEXT_BLANKS * UNSURE_BLANKS && cells.len() < AROUND_SLOTS {
@@ -184,12 +190,12 @@ impl<'v> Strip<'v> {
                     cell.shows_through(&page) == Shows::Yes
                         || (run(cell.writer) == run(writer) && cell.writer.seq > writer.seq)
                 };
-                if cell.form == Form::Text && cell.char.is_whitespace() {
+                if cell.form == Form::Text && cell.char.is_whitespace() && counts(&cell) {
                     blanks += if is_sure() { UNSURE_BLANKS } else { 1 };
                 }
                 cells.push(cell);
             }
-            (cells, all.next().is_some())
+            (cells, all.take(AROUND_SLOTS).any(|cell| counts(&cell)))
         };
         let mut own = Vec::new();
         cells_from(view, Some(view.point_before(first)), true).take(2 * AROUND_SLOTS).find_map(|cell| {
@@ -197,8 +203,20 @@ impl<'v> Strip<'v> {
             own.push(cell);
             is_last.then_some(())
         })?;
-        let ((mut cells, has_before), (after, has_after)) =
+        let ((mut cells, has_before), (mut after, has_after)) =
             (side(view.point_before(first), false), side(view.point_after(last), true));
+        // What an undo has left behind is part of the place only if someone has edited there while it stood.
+        let edits = [&cells, &own, &after]
+            .into_iter()
+            .flatten()
+            .flat_map(|cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).chain([cell.writer]));
+        let mut edits = Vec::from_iter(edits.filter(|op| view.history.chain(op.chain).edits_text));
+        edits.dedup();
+        let was_seen =
+            |op: Op| edits.iter().any(|&it| view.history.clock(it) > view.history.clock(op) && past.saw(it, op));
+        for part in [&mut cells, &mut own, &mut after] {
+            part.retain(|cell| counts(cell) || [first, last].contains(&cell.slot) || was_seen(cell.writer));
+        }
         cells.reverse();
         let focus = cells.len()..cells.len() + own.len();
         cells.extend(own.into_iter().chain(after));
