@@ -301,11 +301,14 @@ export class Transport {
     let unsaved: Unsaved | undefined;
     let lacking: Failure | undefined;
     const left: string[] = [];
+    // Other calls reorder the peers meanwhile, and the first round must still ask each only once.
+    const passed = new Set<string>();
     // Only once, so that a call which is merely slow still gets its answer.
     let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
       this.#options.signal?.throwIfAborted();
-      const [url, peers] = tries.alone ? [tries.cutOff[0]!, 1] : [this.#urls[0]!, this.#urls.length];
+      const next = this.#urls.find((each) => !passed.has(each)) ?? this.#urls[0]!;
+      const [url, peers] = tries.alone ? [tries.cutOff[0]!, 1] : [next, this.#urls.length];
       const nextInTurn = this.#urls[1];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
       const began = performance.now();
@@ -348,6 +351,7 @@ export class Transport {
           );
           if (!ready.length) throw unsaved ?? refusal;
           this.prefer(ready);
+          passed.clear();
           hasLeft = true;
           continue;
         }
@@ -372,10 +376,12 @@ export class Transport {
           url,
         );
         this.prefer(ready.length ? ready : [tries.cutOff[0]!]);
+        passed.clear();
         [tries.alone, lacking] = [!ready.length, undefined];
         continue;
       }
       if (!asked && !tries.alone) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
+      if (!asked) passed.add(url);
       // Otherwise the peer has named others.
       if (!asked && tried < peers && this.#urls[0] === nextInTurn) {
         left.push(url);
