@@ -22,33 +22,26 @@ quick_editor() {
     for check in format:check lint typecheck; do npm run --prefix web "$check"; done
 }
 
-# Each test program runs beside the others. They are built, so cargo only finds and starts them.
-# shellcheck disable=SC2154
 quick_crates() {
-    local target pids=() status=0
-    for target in "${targets[@]}"; do
-        # shellcheck disable=SC2086
-        cargo test --locked --quiet --no-fail-fast "${packages[@]}" $target -- "${long_histories[@]/#/--skip=}" &
-        pids+=($!)
-    done
-    for pid in "${pids[@]}"; do wait "$pid" || status=1; done
-    return "$status"
+    rust_tests "${packages[*]}" "${targets[@]}"
 }
 
 quick() {
-    local crate file parts=(quick_clippy)
+    local crate parts=(quick_clippy)
     changed=$(git diff --name-only --merge-base "$1" && git ls-files --others --exclude-standard)
-    packages=(-p retract) targets=("--lib --bins")
+    # With these three the libraries get the same features as in a build of everything, so they are not built again.
+    packages=(-p retract -p retract-peer -p retract-traffic) targets=("--lib --bins")
     for crate in crates/*; do
         has_changed "^$crate/" || continue
         packages+=(-p "${crate#crates/}")
-        for file in "$crate"/tests/*.rs "$crate"/tests/*/main.rs; do
-            [[ ! -f $file ]] || targets+=("--test $(basename "${file%/main.rs}" .rs)")
-        done
+        mapfile -t -O "${#targets[@]}" targets < <(test_programs "$crate")
     done
     python_packages
     announce Building
-    cargo build --locked "${packages[@]}" --bins --tests
+    # Asking for the examples too turns on the features that tests use.
+    cargo build --locked "${packages[@]}" --bins --examples
+    # shellcheck disable=SC2048,SC2086
+    ! has_changed '^crates/' || cargo test --locked --no-run "${packages[@]}" ${targets[*]}
     export RETRACT_BIN=${CARGO_TARGET_DIR:-$PWD/target}/debug/retract
     if has_changed '^crates/'; then parts+=(quick_crates); fi
     if has_changed '^(crates/|Cargo|clients/python/|tests/bugs/)'; then parts+=(test_bugs); fi

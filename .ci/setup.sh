@@ -26,6 +26,11 @@ python_packages() {
     PATH=$PWD/.venv/bin:$PATH
 }
 
+# Runs scripts of tests/bugs side by side. They mostly wait.
+bug_scripts() {
+    pytest tests/bugs -q -n $(($(nproc) / 2 + 2)) "$@"
+}
+
 # For work that only computes: it gives way to the tests on real processes, whose peers take a long stall for a failure.
 yield_cores() {
     renice -n 19 -p "$BASHPID" >/dev/null
@@ -43,6 +48,9 @@ run_part() {
     set -e
     printf '%-7s %-18s %4d s\n' "$verdict" "$1" $((SECONDS - began)) >"$2"
 }
+
+# How cargo, pytest, vitest and our own scripts name what failed.
+failure_lines='^FAILED|^MISSED|^error| FAIL |^---- .* ----$|panicked at'
 
 # Runs each named function, goes on after a failure, and ends with one line for each. With eight cores or more they run
 # side by side, and print in turn. Those named in $in_turn need the cores, so each waits for all that come before it.
@@ -67,11 +75,15 @@ run_all() {
             wait "${job[$part]}"
             cat "$folder/$part.log"
         else
-            run_part "$part" "$folder/$part"
+            run_part "$part" "$folder/$part" 2>&1 | tee "$folder/$part.log"
         fi
     done
     announce Results
     cat "${@/#/$folder/}"
+    # What failed is said again, so that the end of a long log is enough.
+    for part; do
+        grep -q ^ok "$folder/$part" || grep -aE -A 1 "$failure_lines" "$folder/$part.log" | cut -c 1-200 | tail -n 24 || true
+    done
     ! grep -q ^FAILED "${@/#/$folder/}"
 }
 

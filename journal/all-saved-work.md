@@ -83,4 +83,4 @@ Only the chosen options were built.
 - `spare_accepted` is still refused after a restart while a holder is dead. Any run, however old, can have been accepted in the last moment before.
 - So is a clause of a run that was open when the holder died, or began later. Nobody can tell a dead holder from one that only the restarted one could reach.
 - A laptop that reaches one home of three cannot ask that home to ask the others. The refusal says to send the request to a server.
-- Above 64 servers, two silent servers that only a forgetful holder had seated are not allowed for. Such a cluster always has two machines out.
+- Above 64 machines, two silent servers that only a forgetful holder had seated are allowed for [only near the document](bugs/large-cluster-overlooks-forgotten-holders.md).

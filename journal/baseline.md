@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `4fccd6a`. At that commit the README's demo command needs `-p retract`. The figures below are
 from the load generator at `13a7e3f`, whose agents then always pipelined (today's `--pipeline`), and the peers at
-`baseline`. [Scale](../docs/scale.md) describes the load and the machines. Waits are in milliseconds, from when a request
+`baseline`. [Scale](figures/scale.md) describes the load and the machines. Waits are in milliseconds, from when a request
 was due until it was saved and shown on every replica.
 
 ## Fifty two-core machines

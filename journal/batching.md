@@ -1,5 +1,7 @@
 # Sending at once, or batching per neighbour
 
+> **Partly replaced.** The pace for each link gave way to [ticks](ticks.md).
+
 ## The problem
 
 The first run on real machines (ten with two cores, 10,000 edits/s) had a keystroke p99 of 57 ms against a target of 20.

@@ -41,5 +41,5 @@ They fell from 141 to 9 with every ingredient, and from 28 to 2 in plain stories
 
 ## What the work side by side cost
 
-Eight worktrees shared 32 cores, at a load of 60 to 150. `./test quick` then took 13 to 15 minutes, half of it to build, so several changes merged after only the nearest tests.
+Eight builds shared 32 cores, at a load of 60 to 150. `./test quick` then took 13 to 15 minutes, half of it to build, so several changes merged after only the nearest tests.
 The long random histories, which it leaves out, then found two faults of the choices' new last step. Run `./test histories` after any change to `review/`.

@@ -1,5 +1,7 @@
 # Moved text in the editor
 
+> **Partly replaced.** [Exact patches](exact-patches.md) took the place of the reads after an adjusted paste.
+
 The engine carries whatever is typed in moved text along with it. The editor has no engine: it shows the peer's text with its
 own unsent typing on top, as CodeMirror change sets. The code is `web/src/sync/moves.ts` and `web/src/editor/carry.ts`.
 

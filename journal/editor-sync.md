@@ -1,5 +1,7 @@
 # How the editor stays in step
 
+> **Partly replaced.** The editor no longer guesses where its keys went: see [exact patches](exact-patches.md).
+
 The browser holds no replica. It has a text, and a peer that turns splices at a `base` into changes. Typing must not
 wait, and must show exactly once whatever happens to the tab, the socket or the peer. The code is in `web/src/sync`.
 

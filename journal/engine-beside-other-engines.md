@@ -11,8 +11,8 @@ remote changes and the two histories of 100 authors meet it.
 compare/run RECORDINGS
 ```
 
-This builds Retract and its rivals and prints the two tables below, and then those of [throughput](../docs/throughput.md) and
-[peer speed](../docs/peer-speed.md). It takes an hour or more, and Retract may run out of time on the longest history. It needs Node 22, and
+This builds Retract and its rivals and prints the two tables below, and then those of [throughput](figures/throughput.md) and
+[peer speed](figures/peer-speed.md). It takes an hour or more, and Retract may run out of time on the longest history. It needs Node 22, and
 checks every text that it times against a plain string. `RECORDINGS` is a folder with
 `seph-blog1`, `sveltecomponent` and `json-crdt-patch`, each as `.json.gz`, from Joseph Gentle's
 [editing-traces](https://github.com/josephg/editing-traces) (CC BY 4.0; the last was collected by Vadim Dalecky). For

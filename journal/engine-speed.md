@@ -1,5 +1,7 @@
 # Making the engine fast
 
+> **Figures replaced.** They are of the engine before [claims](claims.md), which was several times faster.
+
 [docs/speed.md](../docs/speed.md) has the current figures against the rivals. This is how they came about. The machine
 was shared while we worked, and its load moved timings by a factor of two, so we steered by instruction counts from
 callgrind, on 300,000 recorded keystrokes in runs of 2,000.

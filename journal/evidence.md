@@ -1,5 +1,7 @@
 # Claiming only on evidence
 
+> **Partly replaced.** The principle stands. Whom a reader must hear now follows from [the document's list of holders](holders.md).
+
 ## The problem
 
 With a fixed set of machines nothing saved was lost. But when machines joined, returned or were replaced, peers said `safe`,

@@ -1,6 +1,6 @@
 # What the fault runs found
 
-[Fault testing](../docs/fault-testing.md) has the method and the present results.
+[Fault testing](../docs/testing.md) has the method and the present results.
 
 ## Three bugs
 
@@ -75,7 +75,7 @@ same length did. The join and the drain were not listed as faults, so they excus
 
 ## Results on one computer, before release 099a588
 
-Five release peers at `adb8c72`, with two documents of marks and six of [prose](../docs/fault-testing.md#prose) at a time, and `--claims`. Each run was made once,
+Five release peers at `adb8c72`, with two documents of marks and six of [prose](checking-prose.md) at a time, and `--claims`. Each run was made once,
 side by side on a 32-core machine that other work kept at a load of 80 to 115. **All three fail, on the first open fault below.**
 
 | | `SEED=101 FAULTS=20` | `SEED=102 FAULTS=0 DISKS=1 MIXED=4` | `SEED=7 FAULTS=14 LONG=1` |
@@ -98,7 +98,7 @@ Every claim was positive again 5 s after each fault. The long document was not r
 2. The report of a long run with thousands of contested passages is made on the event loop. The third run, on an earlier build, did revert its
    2,000 edits, and the text was right. But a report with 2,098 spots took 0.9 to 2.2 s, in which that peer answered nobody and lost `in_touch`.
 
-## The three runs on one computer, in the last round
+## The last three runs on one computer
 
 | Commit | `SEED=101` | `SEED=7` | `SEED=102` |
 | --- | --- | --- | --- |

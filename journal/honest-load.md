@@ -84,3 +84,13 @@ It was in the word engine's kept readings, which compared with a page from befor
 | --- | --- |
 | Generators that nap for 300 µs, so that a peer's write need not wake them (d97b5ac7) | 303 µs an edit with it and 297 without, one run each. Removed in 3bcb8ee5. |
 | Measuring straight after the import | Loads and snapshots took 17% of three peers, much of it for the log's last thousands of documents. The script now runs a minute of load before it keeps the folders. |
+
+## Every revert
+
+Reverts near a client's move were counted apart, and a client that had moved was no longer waited for. Under overload those are the slow ones. Now the row `every revert` has them all, and waits for
+moved clients too. A revert that is in a welcome brings no notice, so the generator asks the client's new peer whether the run stands taken back, after the welcome's version, and takes the time of that answer.
+The old rows remain. In four runs at 50,000 edits a second the slowest 1% took 430, 125, 651 and 98 ms by the old row, and 4,948, 5,472, 1,278 and 98 by the new.
+Edits still do not wait for a client that has moved, though `every keystroke` includes those near a move.
+
+The load's three tests on real processes passed 17 of 44 rounds while 32 cores had 270 to 440 runnable threads. In each failure edits or saves had missed the load's 15 s of grace, and eadbbd31 failed 3 of 3 beside them.
+With 65 to 235 runnable threads they then passed 16 of 16.

@@ -1,6 +1,6 @@
 # Following the slowest 1% on real machines
 
-[Scale](../docs/scale.md) has the method and the present figures. This is how they came about. Each line below is one
+[Scale](figures/scale.md) has the method and the final figures. This is how they came about. Each line below is one
 run of 10 to 45 s unless it says otherwise. Machines and placement vary: 10,000 edits/s on fifty machines gave a keystroke
 p99 of 14.0, 26.5, 14.7 and 20.2 ms on four commits, so differences under a factor of two mean little.
 

@@ -1,5 +1,7 @@
 # One key, one change
 
+> **Partly replaced.** Reverts, undos and settlements [have since left the agreement](reverts-need-no-quorum.md).
+
 ## The problem
 
 Each peer planned a keyed request from its own state, so a retry on a second peer made a second change. Servers then merged the copies in the background, without knowing which had
@@ -110,3 +112,11 @@ A draft cannot be taken out of a document, and a plan that names steps in place 
 **Two first lists.** Seeds 6100003947 and 6100005233 each gave a key two changes, where a keyed create had been taken twice while machines joined. The lists shared two holders, and each side went on without the one that the other had.
 Each side must be able to do without one holder, and holds nothing that shows the other. Waiting until all have stored a first list would stop keyed writes in every document that is created while a home is down.
 So that is a stated limit, and the judge excuses a key only while one of its writers lacks such a list.
+
+## One path in the service
+
+Nine files each looked for an earlier try before they wrote. Only two of them looked again after a refusal, although in all of them the first try can arrive while the retry waits, and be the reason for that refusal.
+`Handle::once` now does both for edits, Ctrl-Z, reverts, undos, settlements, restores, shares and attributes. It takes the write as a future, so each route's checks stay in its own file.
+
+A `WriteSpec` with fields for needs and repeats was considered and dropped: what a repeat answers differs in every route, so those fields were the old code under new names.
+The import of a Word file keeps its own steps, since it agrees on two keys, the caller's and the file's.

@@ -85,3 +85,24 @@ Answering it before those layers is the next step.
 
 No time passes in a poll there, so the clock has a `stopwatch`, which the overload fault makes run. Sixteen rude agents then crowd one peer, which does not count as ill. The node's own jobs go
 through the same workers. 1,000 new seeds passed with no judge changed, and had 747 such faults and 793 writes refused for the load.
+
+## A window for agents
+
+Agents that streamed were slowed only by not being read. Their client lets 1,024 edits be unsaved, so a backlog of many seconds lay in the sockets, on ever older bases, with no answer and no refusal.
+
+| Option | |
+| --- | --- |
+| A small fixed window in the client | 2,500 tokens a second over 80 ms need 200, and a full peer can bear two or three. Reasoned. |
+| Read ahead, and refuse each request that has waited 100 ms | The peer would hold what now lies in the kernel, and pay to parse what it refuses. Reasoned. |
+| A sliding window | The socket is then never empty, so the peer cannot tell an obedient agent from a backlog. |
+| **Bursts** | The agent sends so many, and waits for all their answers. The peer times the stretch until it finds the socket empty. |
+
+After 100 ms among eight waiting authors, `slow` names what the peer would serve in 100 ms. The client doubles that after each burst that brings no such word, so neither side needs a timer.
+An agent that streams on for a second is closed with `rate_limited`, once what was taken is saved. Clients of the last release obey that. The new one resends one request, then two, and so on.
+
+My first version refused only while eight authors were still waiting. In the story, twelve of twenty agents were refused, and the last eight kept their backlog.
+
+Closing a run now goes ahead of agents' edits, and is never refused. A reviewer's revert often waits for it, and it ends work instead of adding any. Its own gain was not measured.
+
+**People alone can fill a peer.** They make 70% of the realistic load, so at twice the limit no rank helps them. On three crowded cores at 8,000 edits a second, a keystroke's median was 340 ms
+and an agent's edit's 172, since the few agents have their tenth. Only cheaper edits mend that.

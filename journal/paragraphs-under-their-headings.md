@@ -19,3 +19,11 @@ put the paragraph there. It looks only at lines that the revert has brought, and
 **The judge** no longer excuses paragraphs of a moved section, and accepts the mark as it did an entry of `kept`. It finds no flaw in 3,000 stories of either kind.
 
 **A wrong guess.** The first marks missed every line that a revert restores. The report cuts restored text into stretches, and the one with the line end began no line.
+
+## A mark excuses only a guess
+
+A second reading found that any `beside` mark excused a misplaced paragraph, so an engine that marked all would pass. Now:
+
+- A mark counts only if a run that moved lines or deleted a heading stands otherwise than when the paragraph was put there.
+- A story with such a paragraph is counted as `Guessed`, and the tests name each seed. That is 2 of 3,000 stories in Markdown, 2 as in Word, and 6 or 7 at a short end.
+- A mark on an untouched paragraph in its own place is the flaw `Overmarked`. One story of 15,000 has it: a colleague's space is left at that paragraph's start.

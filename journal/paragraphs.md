@@ -1,7 +1,7 @@
 # A paragraph owns its line end
 
 Nine bugs of plain use had two roots. Edits that give one text took different line ends, and nothing treated a paragraph as a unit.
-[engine.md](../docs/engine.md#a-paragraph-is-a-unit) has the rules.
+The head of `retract-text/src/rules/mod.rs` has the rules.
 
 | Option | Why, or why not |
 | --- | --- |

@@ -171,3 +171,25 @@ again, and marked the neighbours that it had yet to redial as down. They correct
 failed, but documents moved just when the 5-second promise was running. A peer now gives no verdict for 10 s after being
 outnumbered. And it no longer starts to fetch a document that it has stopped being a home for. With one of three offices
 cut off from 300 documents, the two changes cut the copies handed off after the heal from 677 to 303, where 300 are needed.
+
+## Several peers on a machine
+
+Each server used to have a point of its own. But a document skips every server of a machine that it has already, so a server that stood
+behind one of its own machine got little, and the first of such a row got the rest. With eight peers on each of three machines, the
+fullest held 2.3 to 3.7 times the mean. That ruled out [a peer for each core](lanes.md).
+
+From format level 2 a machine has one point, that of its first server, and a jump hash picks one of its servers. With one server on each
+machine the ring and its epoch are the same as before, so nothing moves when the level rises.
+
+| Choice | Taken | Not taken |
+| --- | --- | --- |
+| The order of a machine's servers | By lane number, then by ID | By age, as in a first trial. A peer with a new disk can get a new date of joining, which would have moved its machine's point just after a loss. And two entries with one epoch can differ in that date. |
+| The hash | Jump. Machines with as many lanes agree, so a lane shares documents with one lane of each neighbour. | Rendezvous by ID, under which every lane meets every lane, and nothing batches. |
+| A server that is down | Its fellows share its documents. | Skipping its machine, as the trial did. Three machines then leave those documents two homes. |
+| A machine's weight | The same for all | By lanes. Then a change of `cores` would move documents between machines. A machine that ran more peers than others in order to hold more no longer does. |
+
+Only the first choice in each row was built.
+
+A cluster is *small* by its machines, so twelve machines link all their servers whatever their lanes. Otherwise three machines of five
+lanes would have stopped naming silent servers to readers. News and surveys do not take all those links: a server passes them to its
+fellow lanes and to its counterpart on each other machine. On ten machines of eight lanes that is 16 links of 79.

@@ -1,5 +1,7 @@
 # The saved rule
 
+> **Partly replaced.** Who may confirm a save now follows from [the document's list of holders](holders.md), and not from the ring.
+
 ## The problem
 
 An edit is saved once it is durable on its origin and on one other machine, with all its ancestors. The wait for that

@@ -1,5 +1,7 @@
 # Sharing one event loop between calls and typing
 
+> **Partly replaced.** [One schedule](overload.md) now shares the loop, and a sweep [keeps a record of what it saw](no-dates.md).
+
 A peer has one event loop. Whatever a call spends there, every typist on that peer waits. Two tools measure this:
 `tests/time_calls.py`, which began as a Rust example, and `examples/runaway.rs` in `retract-peer`. All figures come from a 32-core machine with a load average
 of 35 to 60 from other work, so only large differences mean anything.

@@ -3,7 +3,7 @@
 The figures are single runs of `compare servers --rate N` unless it says otherwise: three peers on a core each, 200
 documents, 600 typists. Each peer handles every edit, so a peer's cost for one is its core's busy time over the rate.
 Builds ran on the machine's other cores, and the same binary gave a p99 of 14 ms in one run and 35 in another.
-[docs/throughput.md](../docs/throughput.md) has the final comparison.
+[figures/throughput.md](figures/throughput.md) has the final comparison.
 
 ## The problem
 
@@ -63,7 +63,7 @@ At 84,000 a second, a timeline of each core showed the workers and the snapshot 
 hundreds of milliseconds. A hot document got a snapshot for every megabyte, twice a second, and each was made by reading
 its tail back and applying every change a second time. Now a document that is being written waits 10 s between snapshots,
 and one that is smaller than its tail is copied instead. The short trials then hold hardly any compaction, so
-docs/throughput.md has a long one too. In a trial of 24 s at 54,000 a second, that work took 6% of a core.
+figures/throughput.md has a long one too. In a trial of 24 s at 54,000 a second, that work took 6% of a core.
 
 ## What did not help
 

@@ -1,5 +1,7 @@
 # The undo
 
+> **Partly replaced.** Levels and the rule of what shows stand. The first edit rules gave way to [claims](claims.md).
+
 ## The problem
 
 Take back one run and leave everyone else's work, on any peer, in any order of arrival. Editors that restore text by

@@ -38,4 +38,4 @@ Two checks still fail on some files, and were left:
 - LibreOffice loses some tracked deletions when it saves: of a whole note, in a cell's last paragraph, and before a deleted row. The words are then really in the returned file, so they rightly become an untracked run.
 - An author who only deleted what another had inserted is not in our redline. Those words are in neither the base nor the version, and the rule against leaks wins.
 
-The figures are in [docs/word.md](../docs/word.md#how-it-was-checked).
+The figures are in [docs/word.md](../docs/testing.md#word-files).

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -41,10 +42,35 @@ class Cluster:
                         time.sleep(0.001)
 
 
+def is_taken(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def first_ports() -> Iterator[int]:
+    """Each begins three ports that the system never hands out, so that no other test's peer answers for a dead one.
+
+    A process owns a block of 100 while it holds the UDP port of its first number, as in the other languages' tests.
+    """
+    with contextlib.ExitStack() as claims:
+        for block in range(20_000, 32_000, 100):
+            try:
+                claims.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", block))
+            except OSError:
+                continue
+            for first in range(block, block + 98, 3):
+                if not any(map(is_taken, range(first, first + 3))):
+                    yield first
+
+
+PORTS = first_ports()
+
+
 @contextlib.contextmanager
 def running(folder: Path) -> Iterator[Cluster]:
     """Three peers, started by `retract up`."""
-    up = subprocess.Popen([BINARY, "up", "--dir", folder, "--peers", "3", "--port", "0"], stdout=subprocess.DEVNULL)
+    port = str(next(PORTS))
+    up = subprocess.Popen([BINARY, "up", "--dir", folder, "--peers", "3", "--port", port], stdout=subprocess.DEVNULL)
     pids = []
     try:
         while not (folder / "cluster.json").exists():

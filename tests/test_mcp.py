@@ -58,6 +58,28 @@ def change(find: str, replace: str) -> list[dict[str, str]]:
     return [{"find": find, "replace": replace}]
 
 
+async def test_an_agent_names_a_matter_to_create_list_and_search_there_until_a_wall(cluster: Cluster) -> None:
+    cluster.command("Rosa", "matter", "create", "Project Heron", "--edit", "drafter")
+    cluster.command("Rosa", "matter", "create", "Project Owl")
+    async with agent_on(cluster, "http", "The heron fee is 30.") as agent:
+        call = agent.client.call_tool
+        memo = {"title": "Memo", "text": "The heron fee is 60."}
+        made: Any = (await call("create_document", {**memo, "matter": "project heron"})).structured_content
+        for tool, more in [("list_documents", {}), ("search_all", {"phrase": "heron fee"})]:
+            found: Any = (await call(tool, {"matter": "Project Heron", **more})).structured_content
+            assert [each["doc"] for each in found["documents"]] == [made["doc"]]
+            assert (await call(tool, {"matter": "Project Owl", **more})).is_error
+        assert (await call("create_document", {**memo, "matter": "Project Owl"})).is_error
+
+        admin = Api(cluster.urls, cluster.token("ops", "admin"))
+        admin.firm.wall(next(admin.firm.matters("Heron")).matter, "drafter")
+        for tool, more in [("list_documents", {}), ("search_all", {"phrase": "heron fee"})]:
+            found = (await call(tool, more)).structured_content
+            assert made["doc"] not in [each["doc"] for each in found["documents"]]
+        assert (await call("read", {"doc": made["doc"]})).is_error
+        assert (await call("start_run", {"doc": made["doc"], "label": "Pry"})).is_error
+
+
 @pytest.mark.parametrize("transport", ["stdio", "http", "stdio legacy", "http legacy"])
 async def test_an_agent_edits_clause_14_and_recovers_from_each_mishap_in_one_call(
     cluster: Cluster, transport: str
@@ -349,7 +371,7 @@ async def test_every_tool_that_can_delete_text_says_so(cluster: Cluster) -> None
     async with agent_on(cluster, "http") as agent:
         hints = {tool.name: tool.annotations for tool in (await agent.client.list_tools()).tools}
     harmless = {name for name, hint in hints.items() if hint and not hint.read_only_hint and not hint.destructive_hint}
-    assert harmless == {"start_run", "finish_run", "comment"}
+    assert harmless == {"create_document", "start_run", "finish_run", "comment"}
 
 
 async def test_a_page_of_another_origin_is_refused(cluster: Cluster) -> None:

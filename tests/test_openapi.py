@@ -28,7 +28,16 @@ def real_names(url: str, token: str) -> dict[str, str]:
     revert = post(f"{path}/reverts", token, {"run": run})
     sweep = post(f"{url}/v1/sweeps", token, {"author": "nobody"})["sweep"]
     place = revert["kept"][0]["id"]
-    return {"doc": doc, "run": run, "revert": revert["revert"], "place": place, "sweep": sweep, "clause": "1"}
+    matter = post(f"{url}/v1/matters", token, {"name": "Merger"})["matter"]
+    return {
+        "doc": doc,
+        "matter": matter,
+        "run": run,
+        "revert": revert["revert"],
+        "place": place,
+        "sweep": sweep,
+        "clause": "1",
+    }
 
 
 def test_the_api_keeps_to_its_spec(cluster: Cluster, tmp_path: Path) -> None:

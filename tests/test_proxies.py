@@ -59,14 +59,17 @@ def nginx(cluster: Cluster, tmp_path: Path) -> Iterator[Nginx]:
     certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout privkey.pem -out fullchain.pem"
     names = f"subjectAltName=IP:127.0.0.1,IP:{OUTSIDE}"
     subprocess.run([*certify.split(), "-addext", names], cwd=tmp_path, check=True, capture_output=True)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    # While this does not listen, nginx may take its port, but the system hands that to nobody.
+    held = socket.socket()
+    held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    held.bind(("127.0.0.1", 0))
+    port = held.getsockname()[1]
     site = EXAMPLE.read_text().replace("listen 443", f"listen 127.0.0.1:{port}").replace("/etc/retract", str(tmp_path))
     site = site.replace("127.0.0.1:7400", cluster.urls[0].removeprefix("http://"))
     folders = "".join(f"{use}_temp_path {use};" for use in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     settings = f"daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {folders}\n{site} }}"
     (tmp_path / "nginx.conf").write_text(settings)
-    with subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as process:
+    with held, subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as process:
         try:
             while not (tmp_path / "pid").exists():
                 assert process.poll() is None, "nginx did not start"

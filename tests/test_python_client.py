@@ -372,6 +372,8 @@ def test_a_word_file_comes_in_goes_out_and_comes_back(cluster: Cluster) -> None:
     assert (doc.read().text, created.warnings) == (TEXT, [])
     assert [paragraph.at for paragraph in doc.paragraphs().paragraphs] == [0, TEXT.index("2.")]
     assert doc.import_reply(doc.export_word(to="Acme")[0], "Acme").runs == []
+    doc.name_sender("Acme")
+    assert not doc.export_word(to="Acme", dry_run=True)[1].stripped
     assert [run.outside for run in doc.import_reply(theirs, "Acme", base="sent").runs] == ["Acme"]
     assert "fax" in doc.clause("2", view="numbered").text
 
@@ -382,3 +384,22 @@ def test_a_new_and_a_moved_clause_are_numbered(cluster: Cluster) -> None:
         run.add_clause("Tax.", before="2")
         run.move("3", before="1", renumber=True)
     assert doc.read().text == "1. Law.\n2. Fees.\n3. Tax.\n"
+
+
+def test_a_matter_with_its_members_a_wall_an_agent_and_the_trash(cluster: Cluster) -> None:
+    ann, admin = lawyer(cluster), Client(cluster.urls[0], cluster.token("root", "admin"))
+    matter = ann.firm.create_matter("Merger", client="Acme", members={"eve": "view", "bob": "edit"}).matter
+    assert "bob" not in ann.firm.set_members(matter, {"bob": None}).members
+    doc = ann.create("Terms", TEXT)
+    doc.file(matter)
+    eve = Client(cluster.urls[0], cluster.token("eve"))
+    assert ([it.name for it in eve.firm.matters()], eve.document(doc.id).read().role) == (["Merger"], "view")
+    admin.firm.wall(matter, "Eve", reason="Conflict")
+    assert ([it.reason for it in ann.firm.matter(matter).walls], list(eve.documents())) == (["Conflict"], [])
+    made = ann.firm.create_token("Claude", matter=matter)
+    assert [it.title for it in Client(cluster.urls[0], made.token).documents()] == ["Terms"]
+    ann.firm.revoke(ann.firm.tokens()[0].token_id)
+    doc.trash()
+    assert (ann.firm.tokens(), [it.id for it in ann.documents(matter=matter, trashed=True)]) == ([], [doc.id])
+    admin.firm.disable("eve")
+    assert [(it.name, it.disabled) for it in admin.firm.users()] == [("eve", True)]

@@ -1,6 +1,6 @@
 """Times every call through HTTP, the live socket, the commands and MCP, and checks the answers.
 
-`./test` does not run it; docs/call-times.md has the command.
+`./test` does not run it; docs/speed.md has the command.
 """
 
 from pathlib import Path

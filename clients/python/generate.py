@@ -34,6 +34,8 @@ class Module:
     def annotation(self, schema: Schema) -> str:
         if "$ref" in schema:
             return self.define(schema["$ref"].rpartition("/")[2])
+        if "additionalProperties" in schema:
+            return f"dict[str, {self.annotation(schema['additionalProperties'])}]"
         if "oneOf" in schema:
             options = [self.annotation(option) for option in schema["oneOf"]]
         else:

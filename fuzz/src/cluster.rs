@@ -29,7 +29,7 @@ fn start(number: usize) -> (Node, Store<MemoryDisk>) {
     let (id, name, office, url) = (PeerId(number as u64 + 1), machine.clone(), String::new(), String::new());
     let me = Profile { id, name, machine, office, address, url, owner: None };
     let (join, release) = (vec![ADDRESSES[0].into()], retract_sync::Release::this());
-    let config = Config { me, join, key_mark: [0; 8], release, seed: id.0, tuning: Tuning::default() };
+    let config = Config { me, join, key_mark: [0; 8], release, usable_cores: 1, seed: id.0, tuning: Tuning::default() };
     (Node::new(Time::default(), config, recovered), store)
 }
 

@@ -1,7 +1,7 @@
 //! Any folder opens or is refused. Once it has opened, it keeps what is confirmed.
 //!
 //! Checksums would stop random bytes at the door, so this writes well-formed records with arbitrary contents, from
-//! the layout in docs/storage.md, and mixes them with raw bytes.
+//! the layout in retract-store/src/record.rs, and mixes them with raw bytes.
 #![no_main]
 
 use arbitrary::Arbitrary;

@@ -15,3 +15,6 @@
 Those 3 were still answered wrongly, in silence. Two lines are now related if each has lost over three words and a third of its words to new ones, and a line is like another's old one with over two thirds of the words in common.
 None of the 1,704 clauses is then taken back wrongly, and 815 are asked about where 728 were. So a run that rewrites two lines wholly is asked about, since its bytes are those of the move.
 The test's bound on needless questions now leaves those runs out. Of the other 514 clauses in place, none is asked about.
+
+A second reading found those 110 clauses without any bound. They are counted again. Only a question about one of two wholly rewritten lines that offers the right answer is counted apart: 86 of 624, bounded at a seventh.
+The other 3 are under the old bound of 1%.

@@ -7,3 +7,5 @@
 **Tests.** `formed::a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby` and `check_merged_mark_vanishes.py`.
 
 **Second try.** Only its script was run again, on a release build. It passes.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -14,3 +14,5 @@ and made a move of the head again. It also did so for the rule alone, or the tit
 **Second fix.** There too a head moves only with a line that it stood beside, and it is the head of that line's table. Both places ask `is_table_head`. The script has all four cases.
 
 **Cost.** A head that moves with no other line is written anew, so what others type in it meanwhile does not travel. Other lines that two clauses share are still a move, as the rules say.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

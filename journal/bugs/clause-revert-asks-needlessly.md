@@ -8,3 +8,5 @@ Open.
 - **Fix:** none was tried. Going back to the guess would bring back the 10 wrong texts.
 - **Test:** `review_clause_revert_asks_needlessly.py`. `DOUBTS` in `_user.py` now names each refusal that the other scripts accept, so a new one fails.
 - **Cost:** nothing.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_clause_revert_asks_needlessly.py`.

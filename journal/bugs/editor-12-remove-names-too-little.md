@@ -16,3 +16,5 @@ Tests: `restoring::each_spot_of_a_long_passage_names_the_words_that_its_actions_
 
 `remove` also deleted a loose space that no outcome showed (engine-13). Widening the spot over it was tried, and put a space in front of nearly every `present`. An outcome now has
 `spaces_before` and `spaces_after`, and the card mentions them. `review_remove_drops_unshown_space.py` applies those, and the tangled stories no longer excuse a space.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_long_passage_names_no_words.py`.

@@ -11,3 +11,5 @@ They are a second `Spares` link of the same operation, so `outvoted` still names
 **Tests.** `restoring::keep_holds_the_ctrl_z_of_a_paste_too`, `each_reading_is_what_choosing_it_gives_in_tangled_stories` and `engine_keep_ignored_after_ctrl_z.py`.
 
 **Second try.** Only its script was run again, on a release build. It passes.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -63,3 +63,5 @@ under the other rules. Up to that paste the history is the same as that of two c
 The proof in full. Take two histories. In one Lee deletes the line, in the other he cuts it and will paste later. In both Kim cuts it, receives Lee's change and pastes. A cut and a deletion are the same change, so her
 replica holds the same bytes in both and must write the same paste. If that paste hides the line, her edit shows nothing, and in the second history the line is in no text until Lee pastes, which he may never do.
 That breaks the rule that what a person types is theirs. Hiding it later, once Lee has not pasted, would make the text depend on time or on his unrelated keys, and would delete what Kim has since corrected.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -11,3 +11,5 @@ they are marked `copied`, and the entry is dropped. The words stay the paster's,
 
 **Second try.** Two paragraphs that were cut and pasted over another sentence, in either order or in one request, stayed and were marked `copied`. As a whole text they are a move:
 see [review-emptied-clause.md](review-emptied-clause.md).
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -14,3 +14,5 @@ drop or move it gets `ambiguous`, as contracts.md promises. The outline is uncha
 What follows an item's own colon is now its own, unless it stands further left (`the_last_item_of_a_list_keeps_what_follows_its_own_colon`).
 
 **Tests.** `the_words_that_close_a_list_of_decimal_items_are_not_deleted_with_its_last`, `user_last_item_takes_closing_words.py`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

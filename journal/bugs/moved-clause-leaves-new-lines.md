@@ -14,3 +14,5 @@ Found by a tester of the engine's fixes, at 7463270. 099a588 has it too.
 sub-clause has another depth, so other clauses' edits went too. `review_promoted_clause_takes_others.py`, `review_moved_clause_takes_others.py`.
 
 **Replaced.** 122 of that tester's 920 random clause reverts were still wrong. See [reordered-clause-goes-back-in-part.md](reordered-clause-goes-back-in-part.md).
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_moved_clause_takes_others.py`, `review_moved_clause_leaves_new_lines.py`, `review_promoted_clause_takes_others.py`.

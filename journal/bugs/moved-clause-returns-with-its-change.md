@@ -14,3 +14,5 @@ Found with [generated runs and an oracle](reordered-clause-goes-back-in-part.md#
 Now only paragraphs do, and only after a line that left the clause. So a new sub-clause of a moved clause still returns with it, as it did before. `review_moved_clause_keeps_its_new_subclause.py` shows that, and is marked as open.
 
 **Cost.** A sentence that was changed and moved into a new clause can be one passage with that clause. A revert of its old clause is then refused, where it used to leave the change.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_clause_moved_by_quote_keeps_its_change.py`, `review_moved_clause_keeps_its_new_subclause.py`.

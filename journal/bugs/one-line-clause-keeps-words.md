@@ -9,3 +9,5 @@ Found by a tester of the clients, at 223dd08, with no fault.
 **Fix.** If the clause is one line and no Markdown heading, a new text with its number replaces it. Without the number the line is still kept as a heading, as the docs say: it cannot be told from an outline that is being filled in.
 
 **Test.** `client_rewrite_keeps_one_line_clause.py`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

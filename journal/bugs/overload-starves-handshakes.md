@@ -18,4 +18,4 @@ Soon 7,400 were in line, and each was served or dropped after 10 s, when its cal
 
 **Cost.** A flood of connections can take half of the loop's rounds, where it took a tenth.
 
-**Left.** Open sockets are slowed and never refused: the median keystroke waited 7 s. Ten peers at 50,000 a second were not run.
+**Left.** Open sockets were slowed and never refused, until [agents got a window](../overload.md#a-window-for-agents): the median keystroke waited 7 s. Ten peers at 50,000 a second were not run.

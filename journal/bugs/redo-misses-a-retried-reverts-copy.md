@@ -9,3 +9,5 @@
 
 The tester of the fixes found the same gap in the revert of a retried restore: its preview was empty and `changed` false, since a server cancelled the other copy afterwards.
 That revert, and a restore's Ctrl-Z, now cancel every copy that they hold. `fixes_revert_of_a_retried_restore_denies_its_change.py` and `the_revert_or_ctrl_z_of_a_retried_restore_says_what_it_does` show it.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `core_redone_take_back_misses_a_retried_revert.py`.

@@ -14,3 +14,5 @@ In one, a section's moved clause seems to have been judged out of place at its o
 
 **A narrower try** nests so only where just the last part of the outer number changed, as from `1.4` to `1.3`. It passes the script. Of 13,132 generated reverts on other seeds, 43 refused ones became right, and no other verdict changed.
 The machine ran out of memory during the other tests, and no time was left to repeat them. So it is not in the code.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -8,3 +8,5 @@
 - **What the first fix broke:** it took such an item for that clause's, and so changed `clause 2, paragraph (a) of this clause`. It also raised `2.0 tonnes`. The tester of the fixes found both, and that `3 (Class A) shares` still changed. Tests: `clause_renumbering_takes_an_item_for_another_clauses.py` and `clause_renumbering_changes_other_amounts.py`.
 - **Cost:** more citations are left and listed.
 - **Not done:** The reader knows English, and little of other languages. A name in a form that it does not know can still be taken for a clause of the text.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `clause_renumbering_changes_other_amounts.py`, `clause_renumbering_takes_an_item_for_another_clauses.py`.

@@ -17,3 +17,5 @@ The tester of that fix found names after the number that it missed, such as `sec
 **Cost.** More citations are left and listed, such as one after `payable by Customer,` or a range that gains the new clause. A stale request reads both texts' citations once.
 
 **Left.** A name that opens its sentence cannot be told from `However,`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `clients_citations_follow_in_part.py`, `reviewing_new_clause_changes_a_law_named_after_it.py`.

@@ -111,3 +111,5 @@ Causes, from reading the code and the failures. The second and third are confirm
   is then refused, or answers `no_match`.
 - `review_renumbered_and_rewritten_clause_stays_away.py` is the same change as a deletion beside an unrelated new clause. To pass it, or to
   refuse it, would spoil that revert.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_amended_clause_is_tied_to_its_mirror.py`, `review_rewritten_clause_is_taken_for_its_mirror.py`, `review_clause_loses_table_head.py`, `review_moved_subclause_blocks_others.py`, `review_moved_item_keeps_changed_word.py`, `review_moved_item_keeps_new_paragraph.py`, `review_paragraph_left_by_a_move_stays.py`, `review_clause_moved_past_a_heading_keeps_its_change.py`, `review_moved_clause_in_common_words_is_erased.py`, `review_renumbered_and_rewritten_clause_stays_away.py`, `review_reordered_clause_goes_back_in_part.py`, `review_rewritten_clause_out_of_order_is_doubled.py`, `review_clause_moved_to_another_section_is_erased.py`, `review_moved_short_item_is_erased.py`, `review_unchanged_clause_erases_its_neighbour.py`.

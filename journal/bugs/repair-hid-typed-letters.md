@@ -9,6 +9,8 @@ Found by the judge of generated drafting. A revert hid a lawyer's `-based`, whos
 **Long gaps.** A place was read for at most 768 hidden characters, and a repair was written on that reading. Now it is read for up to 65,536, in fewer versions, and beyond that no letter is shown or hidden.
 The old limit came from a cost that grew with the square of the gap. Its cause was that each edit's idle soft space counted as showing, so that every edit was read.
 Eleven stories that were built for the old limit did not reproduce the hidden word, so this part is fixed by reading alone.
+Three more tries on 492499d6 hid no word either, each with some 850 hidden characters: the story that first showed it for 192, lengthened in seven ways; 187 copies of old stories with a long
+phrase in a deletion; and 431 with a long draft that is written and erased inside an edit. Eleven of those failed otherwise, with the old limit and the new alike.
 
 **The judge.** It now allows the two results, where none passed before. Hiding the letters breaks rule 1, and leaving them alone forms a word.
 

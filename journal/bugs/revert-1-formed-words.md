@@ -17,7 +17,7 @@ Open in part: see the last section, [the third round](words-third-round.md), whi
 | Risk | Every keystroke, snapshot, lens and patch must know the rule. A space that no edit wrote needs a slot. A mistake is frozen. | Plain operations. A mistake is policy, and goes with an undo. |
 
 Repairs came first: old text needs them anyway, and they are right by themselves. No replicated rule was added.
-[docs/engine.md](../../docs/engine.md#no-word-that-nobody-wrote) says how they work. They replace `rules/seams.rs`, whose guess at which characters had
+The head of `review/repairs/mod.rs` says how they work. They replace `rules/seams.rs`, whose guess at which characters had
 met was engine-14. The idea of tiling with living spellings is the prototype's. The spellings come from a lens before and after each change, not from records.
 A revert of format 1 also writes the holds that its edits lack, by the same code as an edit does (`rules/earlier.rs`).
 

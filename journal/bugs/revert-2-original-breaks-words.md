@@ -31,3 +31,5 @@ Two cases were left, and are now fixed:
   The new letters are the reviewer's. Tests: `restoring::original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it` and `review_original_leaves_parted_word.py`.
 - `restore` joined a word to a sentence that was moved in beside it (seed 814). Both were old text, and neighbours in the old reading, which ignored the move. Two cells with such a move's end
   between them now get a soft space. Test: `restoring::restore_forms_no_word_with_a_moved_sentence_in_tangled_stories`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `review_original_leaves_parted_word.py`.

@@ -11,3 +11,5 @@
 - **Test:** `revert_of_a_raced_deletion_hides_a_typists_keys.py`, `engine_revert_beside_raced_edits_restores_an_old_amount.py`, `a_revert_beside_edits_that_raced_overrules_neither`. The fuzzer then finds nothing.
 - **Cost:** a few more words stay marked after a race.
 - **Tried in vain:** the same rule without a race. It left scraps of deleted words, such as the `e` of `Terms`, in 3 more of 2,000 stories.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `engine_revert_beside_raced_edits_restores_an_old_amount.py`.

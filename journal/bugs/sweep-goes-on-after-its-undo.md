@@ -24,3 +24,5 @@ Tests: `a_sweep_that_is_undone_on_a_server_stays_undone_when_its_offline_laptop_
 **An agent called off its own sweeping.** A tester of the core had the swept agent undo a reviewer's sweep. That left the note wherever the sweep had yet to arrive, and the reviewer's resume said `complete`.
 The agent could as well have resumed the sweep there, and undone that as its own. A sweep's name now says that a reviewer began it, and then any other token gets 403 for both. A name can be made up, so the keys of its reverts say the same.
 Sweeps from before this keep their keys, and so the hole. Test: `sweep_is_called_off_by_its_agent.py`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `sweep_on_laptop_outlasts_its_undo.py`.

@@ -10,3 +10,5 @@ Open. Found by a tester of the core.
 take back what `sweep_on_laptop_outlasts_its_undo.py` requires for work that the servers hold.
 
 **Test.** `sweep_of_offline_work_outlasts_its_undo.py`.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `sweep_on_laptop_outlasts_its_undo.py`.

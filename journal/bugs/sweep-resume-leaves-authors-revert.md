@@ -11,3 +11,5 @@ Whatever has seen a part is later, and stays. A document's entry now also lists 
 **Tests.** `a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut` and `sweep_resume_leaves_authors_revert.py`.
 
 **Cost.** A resume works out the author's lifts in documents that it has done already.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

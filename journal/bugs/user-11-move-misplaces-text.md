@@ -8,3 +8,5 @@ refused if the place is inside that paragraph.
 **Tests.** `a_paragraph_goes_between_paragraphs`, `user_move_misplaces_text.py`.
 
 **Cost.** 48 of the clauses of 22 real texts can be moved only by quote. Most of those do end in a footer or the next part's heading.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -12,3 +12,5 @@ Marks that would cross or nest in their like are refused. A backslash goes with 
 **Second try.** Thirteen quotes in nested marks. Three asterisks that belong to two pairs, as in `***Buyer** shall pay*`, were not paired, so a deletion left `***`.
 `parted` pairs them, with new cases in `marks_and_escapes_stay_whole`. Deleting all the words between `~~` left those signs. They are now paired like an emphasis,
 with cases in the same test. A quote must still spell them out, since struck words read differently.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

@@ -12,3 +12,5 @@
 A mark after a digit now stays as it was sent, unless it closes a quotation or is an apostrophe. The same test has the cases.
 
 That left a straight closing mark on a quotation that ends in a digit and is wrapped, or longer than 300 characters. Its opening is now looked for in the whole paragraph, up to 2,000.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) that script.

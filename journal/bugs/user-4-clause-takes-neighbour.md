@@ -32,3 +32,5 @@ A sentence that really went from one clause into the next is still one edit of b
 
 **Four assertions** on exact splices went with `clause_cuts.rs`. They are back, on the comparison, as `clauses_that_are_replaced_together_are_a_splice_each` in `retract-prose/tests/diff.rs`.
 Each clause still has splices of its own, which now spare its number and stop. Where a last clause without a line end goes and the new text ends in one, the deletion takes the line end before it, and the last one is written.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `user_clause_revert_takes_neighbour.py`, `review_clause_revert_crosses_clauses.py`, `review_clause_revert_takes_deleted_neighbour.py`.

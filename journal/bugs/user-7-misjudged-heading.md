@@ -29,3 +29,5 @@ known noun. All other such captions are refused, so `Late filing.` now needs the
 **A breaker's round.** `Supplier services the property.` and `We document compliance.` have only known nouns, and stayed as titles. A subject pronoun, or a
 word in -s before an object, now makes a caption doubtful. In the Bonterms contract, `Liability Definitions.The following` lost its title, and is now refused.
 `Buyer Pays.` in title case still counts as a title.
+
+Other tests have since [replaced](../scripts-that-cases-replaced.md) `user_clause_rewrite_keeps_old_words.py`, `user_short_sentence_kept_as_title.py`.

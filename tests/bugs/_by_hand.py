@@ -1,6 +1,6 @@
 """Paragraphs that a lawyer moves by hand."""
 
-from _known import cluster, text
+from _cluster import cluster, text
 from _peers import ok, token
 
 ADA, BOT, LEE = token("ada"), token("bot", "agent"), token("lee")

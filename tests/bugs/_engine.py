@@ -1,10 +1,9 @@
 """One document on a small cluster, for the engine_*.py scripts. A race is an edit that names an old `base`."""
 
-import sys
 import threading
 import time
 
-from _peers import call, new, ok, token, up
+from _peers import call, need, new, ok, token, up
 
 PEERS, TOKENS = [], {}
 
@@ -13,12 +12,6 @@ def tok(who):
     if who not in TOKENS:
         TOKENS[who] = token(who, "agent" if who.startswith("agent") else "person")
     return TOKENS[who]
-
-
-def need(holds, what):
-    if not holds:
-        print("setup failed:", what)
-        sys.exit(2)
 
 
 class Doc:

@@ -2,8 +2,7 @@
 
 from pathlib import Path
 
-import _known  # noqa: F401  It makes the key, which it has to do first
-from _operate import preload
+from _faults import preload
 from _peers import TMP
 
 FLAG = Path(TMP, "hang")

@@ -6,9 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import _known
-from _known import ADMIN, Peer, cluster, cut, need, settle, text
-from _peers import call, ok
+import _cluster
+from _cluster import ADMIN, Peer, cluster, cut, settle, text
+from _peers import call, ok, wait_for
 
 
 def is_once_or_marked(peers, doc, words):
@@ -35,7 +35,9 @@ def two_sides(newcomers):
     for peer in added:
         peer.join = P[3:]
         peer.start()
-    need(lambda: all(call(peer, "", "/health")[1].get("ready") for peer in added), 90, "the new machines did not join")
+    wait_for(
+        lambda: all(call(peer, "", "/health")[1].get("ready") for peer in added), 90, "the new machines did not join"
+    )
     time.sleep(6)
     return near, far
 
@@ -52,15 +54,15 @@ class ThinLine:
 
     def __init__(self):
         self.near, self.rate, self.carried, self.free_at, self.lock = [], None, 0, {}, threading.Lock()
-        _known.relay = self.relay
+        _cluster.relay = self.relay
 
     def relay(self, port, target, _):
-        door, owner = socket.create_server((_known.HOST, port)), _known.ALL[-1]
+        door, owner = socket.create_server((_cluster.HOST, port)), _cluster.ALL[-1]
 
         def carry(conn):
             with contextlib.suppress(OSError), conn:
-                caller = _known.caller_of(conn)
-                with socket.create_connection((_known.HOST, target)) as far:
+                caller = _cluster.caller_of(conn)
+                with socket.create_connection((_cluster.HOST, target)) as far:
                     [end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1) for end in (conn, far)]
                     threading.Thread(target=self.pump, args=(far, conn, owner, caller), daemon=True).start()
                     self.pump(conn, far, caller, owner)

@@ -1,6 +1,7 @@
 """For scripts about a rebuild in which one of the new servers dies."""
 
-from _operate import init, mint, need, run, safe, server
+from _cluster import init, safe, server
+from _peers import need, run, token
 
 
 def back_up(peers, n: int) -> str:
@@ -17,4 +18,4 @@ def restore(peer, *files):
 def new_cluster(n: int):
     """Four servers under a new key, a person's token and an admin's."""
     key = init(f"key-{n}")
-    return [server(n + i, key=key) for i in (1, 2, 3, 4)], mint("eve", key=key), mint("ops", "admin", key=key)
+    return [server(n + i, key=key) for i in (1, 2, 3, 4)], token("eve", key=key), token("ops", "admin", key=key)

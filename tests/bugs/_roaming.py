@@ -3,8 +3,8 @@
 import subprocess
 import time
 
-from _known import Peer, cluster, cut, give_up, need, settle, text
-from _peers import R, call, new, ok, token
+from _cluster import Peer, cluster, cut, settle, text
+from _peers import R, call, give_up, new, ok, token, wait_for
 
 ADA, BOT = token("ada"), token("bot", "agent")
 
@@ -27,7 +27,7 @@ def office():
 
 def cut_off(servers, laptop):
     cut([laptop, servers[2]], servers[:2])
-    need(lambda: not call(servers[2], "", "/health")[1]["ready"], 20, "no cut")
+    wait_for(lambda: not call(servers[2], "", "/health")[1]["ready"], 20, "no cut")
     time.sleep(3)  # Until the links have closed, the relay would deliver their bytes at the heal.
 
 

@@ -2,10 +2,10 @@
 
 import re
 
-from _operate import ADA, OPS, cli, cluster, need, ready, run, safe, server, start, stop, until
-from _peers import TMP, new
+from _cluster import ADA, ADMIN, cli, ready, safe, server, servers, start, terminate
+from _peers import TMP, need, new, run, until
 
-N, OLD, NEW = 30, cluster(), [server(i) for i in range(4, 7)]
+N, OLD, NEW = 30, servers(), [server(i) for i in range(4, 7)]
 [new(OLD[0], ADA, f"Document {i}.") for i in range(N)]
 safe(OLD[0], 3)
 
@@ -26,7 +26,7 @@ def restore(name, files):
 
 
 # The old servers are off for now, so that nothing has moved when the new ones are backed up.
-stop(*OLD)
+terminate(*OLD)
 start(NEW, OLD)
 need(until(lambda: all(run("verify", "--dir", peer["dir"]).returncode == 0 for peer in NEW), 60), "no folders")
 early = back_up(NEW, "early")
@@ -34,5 +34,5 @@ start(OLD, OLD)
 ready(*OLD, *NEW)
 safe(OLD[0], 6)
 for peer in OLD:
-    need(cli(NEW[0], OPS, "drain", peer["machine"]).returncode == 0, "no drain")
+    need(cli(NEW[0], ADMIN, "drain", peer["machine"]).returncode == 0, "no drain")
 old = back_up(OLD, "late")

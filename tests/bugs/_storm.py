@@ -14,8 +14,8 @@ import time
 import traceback
 from collections import Counter
 
-from _known import ADMIN, CUT, cluster, cut, give_up, heal, settle, until
-from _peers import call
+from _cluster import ADMIN, CUT, cluster, cut, heal, settle
+from _peers import call, give_up, until
 
 SEED, ROUNDS = int(os.environ.get("SEED", "1")), int(os.environ.get("ROUNDS", "1"))
 PATIENCE_S = 180

@@ -1,14 +1,13 @@
-"""For scripts about the upgrade from release e710879b."""
+"""For scripts about the upgrade from the last release."""
 
 import base64
 import io
-import os
 import zipfile
 
-from _operate import KEY, ready, safe, server, start, stop
-from _peers import FOUNDED, R
+from _cluster import FOUNDED, ready, safe, server, start
+from _peers import KEY, LAST, R
 
-OLD, NEW, NUMBERS = os.environ["RETRACT_E710879B"], R, iter(range(1, 250))
+OLD, NEW, NUMBERS = LAST, R, iter(range(1, 250))
 
 
 def cluster_of(*binaries):
@@ -19,13 +18,6 @@ def cluster_of(*binaries):
     ready(*peers)
     safe(peers[0], len(peers))
     return peers
-
-
-def upgrade(peer, peers):
-    stop(peer)
-    start([peer], peers)
-    ready(peer)
-    safe(peer, len(peers))
 
 
 def packed(parts):

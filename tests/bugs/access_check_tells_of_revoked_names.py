@@ -3,8 +3,8 @@
 import base64
 import json
 
-from _known import ADMIN, Peer, cluster, give_up, need
-from _peers import call, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster
+from _peers import call, give_up, ok, token, verdict, wait_for
 
 servers = cluster(3)
 laptop = Peer("lee-laptop", "Lee")
@@ -26,8 +26,8 @@ def made_up(author):
 
 tells = False
 for peer in servers[0], laptop:
-    need(lambda peer=peer: check(peer, eve) == (200, {"revoked": True}), 60, "a real stub is not known as revoked")
-    need(lambda peer=peer: check(peer, kim) == (200, {"revoked": False}), 60, "a real stub is not known as good")
+    wait_for(lambda peer=peer: check(peer, eve) == (200, {"revoked": True}), 60, "a real stub is not known as revoked")
+    wait_for(lambda peer=peer: check(peer, kim) == (200, {"revoked": False}), 60, "a real stub is not known as good")
     answers = check(peer, made_up("Eve")), check(peer, made_up("Kim"))
     print(answers)
     tells |= any(status == 200 for status, _ in answers)

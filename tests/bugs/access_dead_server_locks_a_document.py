@@ -8,12 +8,12 @@ In the control the backlog has no restriction.
 import random
 import time
 
-import _known
-from _known import cluster, cut, give_up, heal, need, until
-from _peers import call, new, ok, token, verdict
+import _cluster
+from _cluster import cluster, cut, heal
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 ADA, MAX = token("ada"), token("max")
-DELAY, gate = [0], _known.Peer.gate
+DELAY, gate = [0], _cluster.Peer.gate
 
 
 def slow_gate(peer, conn):
@@ -21,15 +21,15 @@ def slow_gate(peer, conn):
     return lambda: time.sleep(DELAY[0]) or held()
 
 
-_known.Peer.gate = slow_gate
+_cluster.Peer.gate = slow_gate
 
 
 def is_locked(restricts):
     a, b, c = cluster(3, "--grace", "15s")
     doc, base = new(a, ADA, "Start.\nEnd.\n")
-    _known.settle([a, b, c])
+    _cluster.settle([a, b, c])
     cut([a], [b, c])
-    need(lambda: not call(a, "", "/health")[1]["ready"], 20, "no cut")
+    wait_for(lambda: not call(a, "", "/health")[1]["ready"], 20, "no cut")
     for _ in range(20):
         words = " ".join(random.randbytes(4).hex() for _ in range(10_000)) + "\n"
         base = ok(a, ADA, doc + "/edits", {"base": base, "edits": [{"at": 7, "insert": words}], "wait_ms": 0})[
@@ -39,7 +39,7 @@ def is_locked(restricts):
         ok(a, ADA, doc + "/share", {"authors": ["ada"], "wait_ms": 100})
     DELAY[0] = 0.25
     heal()
-    need(lambda: all(len(_known.text(p, doc) or "") > 100 for p in (b, c)), 30, "the backlog does not begin")
+    wait_for(lambda: all(len(_cluster.text(p, doc) or "") > 100 for p in (b, c)), 30, "the backlog does not begin")
     a.stop()
     DELAY[0] = 0
     time.sleep(5)

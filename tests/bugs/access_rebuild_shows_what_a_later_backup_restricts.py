@@ -4,10 +4,10 @@
 
 # needs: time
 
-from _operate import cluster, end, init, kill, laptop, mint, need, ready, run, safe, server, start, until
-from _peers import call, ok
+from _cluster import init, kill, laptop, ready, safe, server, servers, start
+from _peers import call, end, need, ok, run, token, until
 
-old, ada = cluster(), mint("ada")
+old, ada = servers(), token("ada")
 secret, public = ("/docs/" + ok(old[0], ada, "/docs", {"title": it, "text": it})["id"] for it in ("Secret", "Public"))
 
 
@@ -24,7 +24,7 @@ backups.append(back_up(2))
 kill(*old)
 
 key = init("new-key")
-eve, ops = mint("eve", key=key), mint("ops", "admin", key=key)
+eve, ops = token("eve", key=key), token("ops", "admin", key=key)
 P = a, b, c = [server(n, key=key) for n in (4, 5, 6)]
 for p, file in zip(P, backups, strict=True):
     need(run("restore", "--dir", p["dir"], file).returncode == 0, "no restore")
@@ -36,7 +36,7 @@ ready(own)
 
 need("Secret" in str(call(a, ops, secret + "?stale=true")), "an admin cannot look at what was restored")
 asked = [(a, eve), (b, eve), (own, at_own)]
-replies = [str(call(p, token, path)) for p, token in asked for path in (secret + "?stale=true", "/docs")]
+replies = [str(call(p, tok, path)) for p, tok in asked for path in (secret + "?stale=true", "/docs")]
 leaks = [reply[:200] for reply in replies if "Secret" in reply]
 ok(own, at_own, "/docs", {"title": "New", "text": "New", "wait_ms": 200})
 

@@ -6,8 +6,8 @@ gone, with a colleague's reply, and nothing marks that. A deletion from before t
 
 import time
 
-from _known import ADMIN, cluster, cut, heal, need, settle, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle
+from _peers import call, new, ok, token, until, verdict, wait_for
 
 P = a, b, c = cluster(3)
 ada, eve, rob = token("ada"), token("eve"), token("rob")
@@ -21,7 +21,7 @@ def thread(author: str, text: str) -> str:
 
 
 def agree() -> None:
-    need(lambda: len({call(p, ada, doc)[1].get("version") for p in P}) == 1, 30, "the copies differ")
+    wait_for(lambda: len({call(p, ada, doc)[1].get("version") for p in P}) == 1, 30, "the copies differ")
 
 
 def is_right() -> bool:
@@ -34,7 +34,7 @@ for author in (eve, rob):
     ok(a, author, thread(author, "Early"), {})
 agree()
 cut([c], [a, b])
-need(lambda: not call(c, "", "/health")[1]["ready"], 20, "no cut")
+wait_for(lambda: not call(c, "", "/health")[1]["ready"], 20, "no cut")
 ok(a, ada, doc + "/share", {"authors": ["ada", "rob"]})
 ok(a, ADMIN, "/tokens/revoke", {"token": rob, "wait_ms": 500})
 time.sleep(1)  # Clocks that differ by a moment count as agreeing.

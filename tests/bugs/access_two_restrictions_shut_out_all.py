@@ -6,8 +6,8 @@ Both lists name Ada, who created it, and Ben. CONTROL=1: one list also names the
 import os
 import time
 
-from _known import ADMIN, cluster, cut, heal, need, settle
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle
+from _peers import call, new, ok, token, verdict, wait_for
 
 P = cluster(4)
 TOKENS = {name: token(name) for name in ("ada", "ben", "eve", "zed")}
@@ -18,7 +18,7 @@ time.sleep(3)
 more = ["zed"] if os.environ.get("CONTROL") else []
 one = ok(P[0], TOKENS["eve"], doc + "/share", {"authors": ["ada", "ben", *more]})
 other = ok(P[2], TOKENS["zed"], doc + "/share", {"authors": ["ada", "ben"]})
-need(lambda: one["saved"] and other["saved"], 0, "a share was not saved")
+wait_for(lambda: one["saved"] and other["saved"], 0, "a share was not saved")
 heal()
 settle(P)
 statuses = {name: call(P[0], tok, doc)[0] for name, tok in TOKENS.items()}

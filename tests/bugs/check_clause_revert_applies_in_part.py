@@ -5,10 +5,10 @@ revert of the whole run would wait.
 import signal
 import sys
 
-from _check import cluster, safe, start, stop
+from _cluster import kill, safe, servers
 from _peers import call, new, ok, token, verdict
 
-a, b, c = cluster()
+a, b, c = servers()
 agent, rita = token("agent", "agent"), token("rita")
 TEXT = "1. Fees. Pay within 30 days, by post.\n\n2. Term. One year.\n"
 doc, version = new(a, rita, TEXT)
@@ -27,12 +27,12 @@ def edit(find, replace):
 edit("30", "60")
 edit("One year", "Two years")
 safe(a)
-stop(c)
+kill(c)
 edit("post", "fax")
 ok(a, agent, doc + f"/runs/{run}/close", {})  # Saved on two machines, while the third misses it
 for p in (a, b):
     p["process"].send_signal(signal.SIGSTOP)
-start(c, ready=False)
+c.start()
 print("the whole run:", call(c, rita, doc + "/reverts?stale=true", {"run": run, "wait_ms": 500})[0])
 status, reply = call(c, rita, doc + "/reverts?stale=true", {"run": run, "clause": "1", "wait_ms": 500})
 print("clause 1:", status, reply.get("state") or reply)

@@ -9,10 +9,11 @@ import random
 import subprocess
 import sys
 
-from _check import cluster, cpu, safe, start, stop, until
-from _peers import R, call, new, ok, token, verdict
+from _cluster import kill, ready, safe, servers
+from _peers import R, call, new, ok, token, verdict, wait_for
+from _scale import cpu
 
-P = cluster()
+P = servers()
 ann, bob, agent = token("ann"), token("bob"), token("agent", "agent")
 dice = random.Random(1)
 n = 0
@@ -53,7 +54,7 @@ for _i in range(150):  # An agent's short run, two lawyers' edits, and a revert
                 P[0], who, doc + "/edits", {"base": version, "edits": [{"at": 6, "insert": "k "}], "wait_ms": 0}
             )["version"]
 safe(P[0])
-stop(P[2])
+kill(P[2])
 log = min(glob.glob(P[2]["dir"] + "/log-*"))
 with open(log, "r+b") as f:
     f.seek(6000)
@@ -63,8 +64,8 @@ with open(log, "r+b") as f:
 if subprocess.run([R, "verify", "--dir", P[2]["dir"]], check=False, capture_output=True).returncode != 1:
     print("set-up failed: the bit did no damage")
     sys.exit(2)
-start(P[2])
-until(lambda: call(P[2], ann, doc + "?brief=true&after=" + version)[0] == 200, "the mending")
+ready(P[2].start())
+wait_for(lambda: call(P[2], ann, doc + "?brief=true&after=" + version)[0] == 200, 30, "the mending")
 safe(P[0])
 used, replies = [], []
 for p in P[1:]:

@@ -5,8 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from _peers import TMP, R, new, token, up, verdict
-from _user import give_up
+from _peers import TMP, R, give_up, new, token, up, verdict
 
 peer, ada = up()[0], token("ada")
 TEXT = "Pay in 30 days.\n" * 255 + "The cap is 500000000 pounds."

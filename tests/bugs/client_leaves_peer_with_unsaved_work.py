@@ -7,15 +7,15 @@ import os
 import subprocess
 import time
 
-from _known import Peer, cluster, cut, need, settle
-from _peers import R, call, ok
+from _cluster import Peer, cluster, cut, settle
+from _peers import R, call, ok, wait_for
 from _user import Cases, Mcp, quote
 
 P, cases = cluster(3), Cases()
 L = Peer("lap", owner="Rae")
 L.join = P
 L.start()
-need(lambda: call(L, "", "/health")[1].get("ready"), 30, "the laptop is not ready")
+wait_for(lambda: call(L, "", "/health")[1].get("ready"), 30, "the laptop is not ready")
 
 
 def command(peer, *words):
@@ -28,7 +28,7 @@ def part():
     time.sleep(1)
     cut([L], P)
     cut(P[:1], P[1:])
-    need(lambda: not any(call(p, "", "/health")[1].get("ready") for p in docs), 30, "nobody noticed")
+    wait_for(lambda: not any(call(p, "", "/health")[1].get("ready") for p in docs), 30, "nobody noticed")
     time.sleep(3)
 
 

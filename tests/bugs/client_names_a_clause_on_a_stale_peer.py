@@ -10,8 +10,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request, urlopen
 
-from _known import cluster, cut, heal, need, settle, text
-from _peers import TMP, R, call, new, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import TMP, R, call, new, ok, token, wait_for
 from _user import Cases, Mcp, python_client, quote
 
 TERMS = "1. Parties. Acme.\n\n2. Fees. Pay within 30 days.\n\n3. Notice. Either may end this on 30 days of notice.\n"
@@ -42,9 +42,9 @@ for name in names[2:5]:
 mcp.tool("outline", docs["MCP after a read"])
 command("edit", "Acme", "Zenith")
 first.add_clause(CLAUSE, after="1")
-need(lambda: all("3. Fees" in text(C, doc) for doc in docs.values()), 10, "a clause was not added")
+wait_for(lambda: all("3. Fees" in text(C, doc) for doc in docs.values()), 10, "a clause was not added")
 B.stop(), C.stop()
-need(lambda: not call(A, "", "/health")[1]["ready"], 30, "nobody noticed the cut")
+wait_for(lambda: not call(A, "", "/health")[1]["ready"], 30, "nobody noticed the cut")
 
 
 def over_http() -> object:

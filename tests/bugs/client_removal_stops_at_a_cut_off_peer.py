@@ -2,8 +2,8 @@
 
 import subprocess
 
-from _known import cluster, cut, give_up, need, settle, until
-from _peers import R, call, new, ok, token, verdict
+from _cluster import cluster, cut, settle
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 peers, ada, bob = cluster(), token("ada"), token("bob")
 a, b, c = peers
@@ -14,7 +14,7 @@ def is_removed(is_cut):
     settle(peers)
     if is_cut:
         cut([a], [b, c])
-        need(lambda: call(a, ada, "/health")[1].get("ready") is False, 20, "the cut went unnoticed")
+        wait_for(lambda: call(a, ada, "/health")[1].get("ready") is False, 20, "the cut went unnoticed")
     ok(b, ada, doc + "/share", {"add": ["bob"]})
     if not is_cut:
         settle(peers)

@@ -2,8 +2,8 @@
 
 import subprocess
 
-from _known import cluster, cut, give_up, need, settle, text, until
-from _peers import R, call, new, ok, token, verdict
+from _cluster import cluster, cut, settle, text
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 peers, ada = cluster(), token("ada")
 a, b, c = peers
@@ -16,7 +16,7 @@ def rolled_back(is_cut):
     settle(peers)
     if is_cut:
         cut([a], [b, c])
-        need(lambda: call(a, ada, "/health")[1].get("ready") is False, 20, "the cut went unnoticed")
+        wait_for(lambda: call(a, ada, "/health")[1].get("ready") is False, 20, "the cut went unnoticed")
     ok(b, ada, doc + "/edits", {"edits": [{"find": "30", "replace": "45"}]})
     ok(b, ada, doc + "/exports", {"to": "Acme"})
     ok(b, ada, doc + "/edits", {"edits": [{"find": "500", "replace": "900"}]})

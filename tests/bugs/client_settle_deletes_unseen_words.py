@@ -5,8 +5,8 @@ Neither can send `previewed`.
 import re
 import subprocess
 
-from _peers import R, call
-from _user import Cases, Firm, give_up, python_client, quote
+from _peers import R, call, give_up
+from _user import Cases, Firm, python_client, quote
 
 retract = python_client()
 firm, cases = Firm(), Cases()

@@ -7,8 +7,8 @@ import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import Peer, cut, need, settle
-from _peers import R, call, new, ok, token
+from _cluster import Peer, cut, settle
+from _peers import R, call, new, ok, token, wait_for
 from _user import Cases, Mcp, python_client, quote
 
 own, others = [Peer("m0") for _ in range(10)], [Peer("m1"), Peer("m2")]
@@ -21,9 +21,9 @@ urls, ada, cases, retract = [p["url"] for p in own + others], token("ada"), Case
 docs = [new(others[0], ada, "Pay in 30 days.\n")[0] for _ in range(4)]
 settle(own + others, 120)
 cut(own, others)
-need(lambda: not any(call(p, "", "/health")[1].get("ready") for p in own), 30, "nobody noticed the cut")
+wait_for(lambda: not any(call(p, "", "/health")[1].get("ready") for p in own), 30, "nobody noticed the cut")
 edits = [ok(others[0], ada, doc + "/edits", {"edits": [quote("30", "60")]}) for doc in docs[:3]]
-need(lambda: all(edit["saved"] for edit in edits), 0, "the other two cannot save")
+wait_for(lambda: all(edit["saved"] for edit in edits), 0, "the other two cannot save")
 
 
 def command(*words: str) -> bool:

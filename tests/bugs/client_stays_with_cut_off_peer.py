@@ -5,8 +5,8 @@ would serve them. `settle` stays there too, unsaved.
 import subprocess
 import time
 
-from _known import cluster, cut, need, settle
-from _peers import R, call, ok, token
+from _cluster import cluster, cut, settle
+from _peers import R, call, ok, token, wait_for
 from _user import Cases, Mcp, python_client, quote
 
 retract = python_client()
@@ -57,7 +57,7 @@ def three():
 control, first = three(), three()
 settle(P)
 cut(P[:1], P[1:])
-need(lambda: call(P[0], "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
+wait_for(lambda: call(P[0], "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
 time.sleep(1)
 trial("control, the cut-off peer is last", P[::-1], control)
 trial("it is first", P, first)

@@ -1,6 +1,7 @@
 """An agent that sends no key gets `key_reused` when it sends a move again with `renumber`, which it had forgotten."""
 
-from _user import Cases, Firm, Mcp, give_up
+from _peers import give_up
+from _user import Cases, Firm, Mcp
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls[:1], firm.agent)

@@ -5,8 +5,9 @@ When the agent repeats the call unchanged, it goes to another peer, and the word
 import json
 import time
 
-from _known import HOST, Peer, cut, give_up, heal, need, relay, settle, text
-from _peers import call, new, ok, token
+from _cluster import Peer, cut, heal, settle, text
+from _network import HOST, relay
+from _peers import call, give_up, new, ok, token, wait_for
 from _user import Cases, Mcp, python_client, quote
 
 NEW = "No set-off applies."
@@ -30,13 +31,13 @@ def story(is_killed):
     settle(peers)
     line["is_down"] = True
     cut([near], far)
-    need(lambda: not call(near, "", "/health")[1]["ready"], 20, "the peer does not notice the cut")
+    wait_for(lambda: not call(near, "", "/health")[1]["ready"], 20, "the peer does not notice the cut")
     ok(far[0], lawyer, doc + "/edits", {"edits": [quote("English", "French")]})
 
     # The agent's host gives up on the call before its answer comes.
     if mcp.ask("tools/call", {"name": "edit", "arguments": {"doc": doc[6:], **edit}}, seconds=0):
         give_up("the call was answered at once")
-    need(lambda: NEW in text(near, doc), 20, "the edit was not made")
+    wait_for(lambda: NEW in text(near, doc), 20, "the edit was not made")
     cancel = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": mcp.n}}
     mcp.process.stdin.write(json.dumps(cancel).encode() + b"\n")
     time.sleep(0.5)
@@ -67,7 +68,7 @@ def by_python():
     write()
     near.stop()
     [peer.start() for peer in far]
-    need(lambda: call(far[0], agent, doc)[0] == 200, 20, "the others do not serve")
+    wait_for(lambda: call(far[0], agent, doc)[0] == 200, 20, "the others do not serve")
     try:
         is_told = not write()
     except retract.RetractError as error:

@@ -1,6 +1,7 @@
 """`add_clause` renumbers a citation of a law or of another contract as if it named a clause here, and gives no warning."""
 
-from _user import Cases, Firm, Mcp, give_up
+from _peers import give_up
+from _user import Cases, Firm, Mcp
 
 TITLES = ["Scope", "Fees", "Term", "Data", "Support", "Warranty", "Indemnity", "Liability", "Usage", "Notices"]
 firm, cases = Firm(), Cases()

@@ -7,8 +7,9 @@ import http.server
 import threading
 import time
 
-from _known import HOST, Peer, cut, give_up, heal, need, settle
-from _peers import call, token
+from _cluster import Peer, cut, heal, settle
+from _network import HOST
+from _peers import call, give_up, token, wait_for
 from _user import Cases, python_client
 
 URL = f"http://{HOST}:8400"
@@ -71,7 +72,7 @@ def attempt(work):
 def story(write, is_cut):
     doc = client.create("Terms", "1. Fees. Buyer pays within 30 days.\n")
     settle(peers)
-    need(lambda: not any(failures.values()), 20, "the proxy has a peer down")
+    wait_for(lambda: not any(failures.values()), 20, "the proxy has a peer down")
     if is_cut:
         cut(peers[:1], peers[1:])
     reply = attempt(lambda: write(doc))

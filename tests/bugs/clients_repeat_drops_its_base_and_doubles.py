@@ -4,8 +4,8 @@ sends the key again without the base, although the first try may stand on a peer
 
 import contextlib
 
-from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import new, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, wait_for
 from _user import Cases, Mcp, python_client
 
 TEXT = "1. Scope. Supplier delivers.\n\n2. Fees. Buyer pays.\n\n3. Law. English law applies.\n"
@@ -45,7 +45,7 @@ def story(client, lawyers_edit):
     cut([near], far)
     ok(far[0], lawyer, doc + "/edits", {"edits": [lawyers_edit]})
     call()
-    need(lambda: NEW in text(near, doc), 5, "the first try was not made")
+    wait_for(lambda: NEW in text(near, doc), 5, "the first try was not made")
     near.stop()
     call()
     heal()

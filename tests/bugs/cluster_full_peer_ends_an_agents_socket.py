@@ -9,8 +9,9 @@ In the control there is no flood.
 import threading
 import time
 
-from _known import Live, cluster, give_up
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster
+from _live import Live
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, BOT, EDITS = token("ada"), token("bot", "agent"), 3000
 AGENTS = [token(f"flood{n}", "agent") for n in range(40)]

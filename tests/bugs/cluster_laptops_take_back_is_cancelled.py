@@ -6,8 +6,8 @@ In the control the first try does not arrive."""
 
 import subprocess
 
-from _known import Peer, R, cluster, cut, give_up, heal, need, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import Peer, cluster, cut, heal, settle, text
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 TEXT, BODY = "Pay in 30 days.\nThe law is English.\n", {"author": "max", "key": "k", "wait_ms": 300}
 P, laptop = cluster(), Peer("lap", "max")
@@ -25,13 +25,13 @@ def prepare():
     doc, _ = new(P[0], token("ada"), TEXT)
     edit(P[0], doc, "30", "60")
     pin = [R, "pin", doc[6:], "--url", laptop["url"], "--token", MAX]
-    need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
-    need(lambda: "60" in text(laptop, doc, MAX), 30, "the laptop lacks the edit")
+    wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+    wait_for(lambda: "60" in text(laptop, doc, MAX), 30, "the laptop lacks the edit")
     return doc
 
 
 def take_back(peer, path, status):
-    return need(lambda: (it := call(peer, MAX, path, BODY))[0] == status and it, 60, f"no {status} for {path}")[1]
+    return wait_for(lambda: (it := call(peer, MAX, path, BODY))[0] == status and it, 60, f"no {status} for {path}")[1]
 
 
 control, retried = docs = prepare(), prepare()
@@ -45,7 +45,7 @@ if [len(it["runs"]) for it in receipts] != [2, 2] or text(laptop, retried, MAX) 
     give_up("the laptop did not take both runs back")
 heal()
 for doc, receipt in zip(docs, receipts, strict=True):
-    need(lambda at=f"{doc}?after={receipt['version']}": call(P[0], MAX, at)[0] == 200, 60, "the laptop is not back")
+    wait_for(lambda at=f"{doc}?after={receipt['version']}": call(P[0], MAX, at)[0] == 200, 60, "the laptop is not back")
 until(lambda: text(P[0], retried) != TEXT, 3)
 print(texts := [text(P[0], doc) for doc in docs])
 if texts[0] != TEXT:

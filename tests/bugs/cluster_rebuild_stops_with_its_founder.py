@@ -5,11 +5,11 @@ In the control the founder dies after the last server has started."""
 
 # needs: time
 
-from _operate import TMP, cluster, end, init, kill, mint, need, ready, run, safe, server, start, until
-from _peers import call, new
+from _cluster import init, kill, ready, safe, server, servers, start
+from _peers import TMP, call, end, need, new, run, token, until
 
-old = cluster()
-docs = [new(old[0], mint("ada"), "Liability is capped.")[0] for _ in range(3)]
+old = servers()
+docs = [new(old[0], token("ada"), "Liability is capped.")[0] for _ in range(3)]
 safe(old[0], 3)
 backups = [f"{TMP}/{p['machine']}.backup" for p in old]
 for p, file in zip(old, backups, strict=True):
@@ -19,7 +19,7 @@ kill(*old)
 
 def is_served(n, is_early):
     key = init(f"key-{n}")
-    ada = mint("ada", key=key)
+    ada = token("ada", key=key)
     P = a, b, c, d = [server(n + i, key=key) for i in (1, 2, 3, 4)]
     for p in P:
         need(run("restore", "--dir", p["dir"], *backups).returncode == 0, "no restore")
@@ -31,7 +31,7 @@ def is_served(n, is_early):
     start([d], P)
     ready(d)
     if not is_early:
-        safe(a, 4, mint("ops", "admin", key=key))
+        safe(a, 4, token("ops", "admin", key=key))
         kill(a)
     served = until(lambda: all(call(b, ada, doc)[0] == 200 for doc in docs), 20)
     print(f"early: {is_early}, served: {served}, {str(call(b, ada, docs[0]))[:150]}")

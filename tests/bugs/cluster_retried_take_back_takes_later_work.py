@@ -1,8 +1,8 @@
 """A keyed take-back of an author is tried on both sides of a cut, and each try selects by what its peer holds. The one whose
 receipt is not the saved one then takes that author's later work too, or outvotes a colleague's `original`."""
 
-from _known import cluster, cut, heal, need, settle, text, until
-from _peers import call, confirmed, new, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, confirmed, new, ok, token, until, wait_for
 from _user import Cases, quote
 
 ADA, MAX, LEE = token("ada"), token("max"), token("lee")
@@ -24,7 +24,9 @@ def prepare():
 
 def take_back(peer, path, *statuses, body=BODY):
     """In the first moments of a cut it gets 409."""
-    return need(lambda: (it := call(peer, ADA, path, body))[0] in statuses and it, 60, f"no {statuses} for {path}")[1]
+    return wait_for(lambda: (it := call(peer, ADA, path, body))[0] in statuses and it, 60, f"no {statuses} for {path}")[
+        1
+    ]
 
 
 def expect(name, doc, wanted):

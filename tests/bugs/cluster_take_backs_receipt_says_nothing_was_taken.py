@@ -3,8 +3,8 @@ finds nothing. After the heal the run is taken back, but every server answers th
 
 In the control there is no second try before the heal."""
 
-from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict, wait_for
 
 ADA, MAX = token("ada"), token("max")
 TEXT, BODY = "The law is English.\n", {"author": "max", "key": "k", "wait_ms": 300}
@@ -12,7 +12,7 @@ a, b, c = P = cluster()
 
 
 def take_back(peer, path, status):
-    return need(lambda: (it := call(peer, ADA, path, BODY))[0] == status and it, 60, f"no {status} for {path}")[1]
+    return wait_for(lambda: (it := call(peer, ADA, path, BODY))[0] == status and it, 60, f"no {status} for {path}")[1]
 
 
 def is_true(doc):

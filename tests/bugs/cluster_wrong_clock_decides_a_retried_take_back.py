@@ -6,9 +6,11 @@ slow, the repeat counts as the first try, and the new work is gone after the hea
 
 # needs: cc
 
-from _known import cluster, cut, give_up, heal, need, settle, text, until
-from _operate import preload
-from _peers import call, new, ok, token, verdict
+import time
+
+from _cluster import cluster, cut, heal, settle, text
+from _faults import preload
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 CLOCK = preload(
     "#include <stdlib.h>\n#include <time.h>\n"
@@ -26,7 +28,7 @@ def edit(peer, doc, old, words):
 
 
 def take_back(peer, doc, *statuses):
-    need(lambda: call(peer, ADA, doc + "/reverts", BODY)[0] in statuses, 60, f"no {statuses}")
+    wait_for(lambda: call(peer, ADA, doc + "/reverts", BODY)[0] in statuses, 60, f"no {statuses}")
 
 
 def trial(skew):
@@ -36,6 +38,8 @@ def trial(skew):
     settle(peers)
     cut([a], [b, c])
     take_back(b, doc, 200)
+    # A server knows the cluster's time only to within the round trip in which it asked.
+    time.sleep(2)
     edit(a, doc, "English", "Swiss")
     take_back(a, doc, 202, 503)
     heal()

@@ -5,8 +5,8 @@ of its revert, or of a new one.
 In the control Kim reverts the run.
 """
 
-from _known import cluster, give_up, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, BOT, KIM = token("ada"), token("bot", "agent"), token("kim")
 a = cluster()[0]

@@ -8,9 +8,9 @@ The control makes the same paste without a key."""
 import os
 import time
 
+from _cluster import cluster, settle, status, text
 from _keys import ThinLine
-from _known import cluster, give_up, settle, status, text, until
-from _peers import call, new, ok, token, verdict
+from _peers import call, give_up, new, ok, token, until, verdict
 
 SIZE, RATE = 200_000, 125_000
 PATIENCE = 60

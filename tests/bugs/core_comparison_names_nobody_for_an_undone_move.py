@@ -1,7 +1,7 @@
 """A comparison across the Ctrl-Z of a move has hunks without `by`. The control is the Ctrl-Z of a replacement."""
 
-from _known import cluster, give_up
-from _peers import new, ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, new, ok, token, verdict
 
 KIM = token("kim")
 a = cluster()[0]

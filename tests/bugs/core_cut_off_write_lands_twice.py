@@ -9,8 +9,8 @@ import sys
 import threading
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import ROOT, call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import ROOT, call, give_up, new, ok, token, verdict
 
 sys.path.insert(0, str(ROOT / "clients/python/src"))
 import retract

@@ -5,9 +5,9 @@ The control has a sound disk."""
 
 # needs: cc, time
 
+from _cluster import cluster, settle
 from _hung import ENV, FLAG
-from _known import cluster, give_up, need, settle, until
-from _peers import call, new, token, verdict
+from _peers import call, give_up, new, token, until, verdict, wait_for
 
 sick, other, _ = peers = cluster(3, relayed=False, env=ENV)
 
@@ -23,5 +23,5 @@ sick.start(env=ENV)
 settle(peers)
 FLAG.touch()
 new(other, token("ada"), "Pay within 30 days.")
-need(lambda: call(sick, "", "/health")[1].get("reason") == "disk_failed", 20, "the hung disk went unnoticed")
+wait_for(lambda: call(sick, "", "/health")[1].get("reason") == "disk_failed", 20, "the hung disk went unnoticed")
 verdict(not ends())

@@ -7,8 +7,8 @@ The control restarts that server with the disk that it had."""
 
 import time
 
-from _known import cluster, give_up, need, status
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, status
+from _peers import call, give_up, new, ok, token, verdict, wait_for
 
 *P, dead = cluster(4, "--grace", "3s", relayed=False)
 ada, bot = token("ada"), token("bot", "agent")
@@ -19,12 +19,12 @@ homes = lambda doc: {it["machine"] for it in ok(P[0], ada, doc)["replicas"] if i
 
 
 def trial(key, restart):
-    need(lambda: all(len(homes(doc)) == 3 for doc in docs), 30, "the documents did not get three homes again")
+    wait_for(lambda: all(len(homes(doc)) == 3 for doc in docs), 30, "the documents did not get three homes again")
     time.sleep(3)
     restart()
     P[2].start()
     time.sleep(20)
-    need(lambda: all(len(homes(doc)) == 3 for doc in docs), 30, "the server did not catch up")
+    wait_for(lambda: all(len(homes(doc)) == 3 for doc in docs), 30, "the server did not catch up")
     stuck = 0
     for doc in docs:
         edit = ok(P[2], bot, doc + "/edits", {"edits": [{"find": "30", "replace": "90"}]})

@@ -7,8 +7,8 @@ In the control the dead machine ran one peer."""
 import signal
 import time
 
-from _peers import FOUNDED, call, ok
-from _replica import ADA, end, kill, laptop, need, ready, safe, server, start, tell, until
+from _cluster import ADA, FOUNDED, kill, laptop, ready, safe, server, start, tell
+from _peers import call, end, need, ok, until
 
 
 def trial(first, peers_of_last):

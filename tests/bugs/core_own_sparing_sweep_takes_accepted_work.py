@@ -4,8 +4,8 @@ changes no text but ends the acceptance, so the sweep's keyed retry takes back t
 In the control Kim sends the sweep.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, KIM = token("ada"), token("kim")
 a = cluster()[0]

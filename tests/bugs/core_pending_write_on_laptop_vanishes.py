@@ -6,15 +6,14 @@ The control sends it to a home."""
 
 import time
 
-from _known import Peer, cluster, cut, give_up, heal, need, settle, text, until
-from _peers import call, new, ok, token, verdict
-from _replica import cli
+from _cluster import Peer, cli, cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 P = cluster(3)
 bot, laptop = token("bot", "agent"), Peer("laptop", "ada")
 laptop.join = P
 laptop.start()
-need(lambda: call(laptop, "", "/health")[1].get("ready"), 20, "the laptop is not ready")
+wait_for(lambda: call(laptop, "", "/health")[1].get("ready"), 20, "the laptop is not ready")
 
 
 def trial(peer):

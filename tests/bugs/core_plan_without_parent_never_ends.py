@@ -8,8 +8,8 @@ The control damages nothing."""
 import glob
 import time
 
-from _known import ADMIN, cluster, cut, give_up, heal, settle, status, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle, status, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 ada = token("ada")
 A, B, C = P = cluster(3)

@@ -9,9 +9,9 @@ import signal
 import time
 from urllib.request import Request, urlopen
 
+from _cluster import cluster, settle
 from _hung import ENV, FLAG
-from _known import cluster, give_up, need, settle, until
-from _peers import call, new, ok, token, verdict
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 sick, *well = peers = cluster(4, relayed=False, env=ENV)
 ada, docs = token("ada"), {}
@@ -25,6 +25,8 @@ first, second, *rest = docs
 
 def restarts_with_none_in_memory():
     settle(peers)
+    # A start loads what the search index lacks. That takes a change in after a pause of 2.5 s, and commits 1.5 s later.
+    time.sleep(5)
     sick.stop(signal.SIGTERM)
     sick.start(env=ENV)
     settle(peers)
@@ -33,7 +35,7 @@ def restarts_with_none_in_memory():
 
 
 def trial(is_in_memory):
-    need(restarts_with_none_in_memory, 120, "every start loads a document")
+    wait_for(restarts_with_none_in_memory, 120, "every start loads a document")
     if is_in_memory:
         ok(sick, ada, first)
     FLAG.touch()

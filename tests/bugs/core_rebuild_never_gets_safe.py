@@ -10,8 +10,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import Peer, cluster, give_up, settle, status, until
-from _peers import FOUNDED, R, found, new, token, verdict
+from _cluster import FOUNDED, Peer, cluster, found, settle, status
+from _peers import R, give_up, new, token, until, verdict
 
 ADA, OLD = token("ada"), cluster(5, relayed=False)
 DOCS = list(ThreadPoolExecutor(8).map(lambda n: new(OLD[n % 5], ADA, "Pay.")[0], range(600)))

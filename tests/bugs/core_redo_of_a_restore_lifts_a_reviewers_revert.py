@@ -3,8 +3,8 @@
 In the control the same text is written by an edit, and stays taken back.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 BOT, KIM, LEE = token("bot", "agent"), token("kim"), token("lee")
 a, b, c = P = cluster()

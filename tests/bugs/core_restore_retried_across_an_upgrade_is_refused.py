@@ -1,21 +1,19 @@
-"""A keyed restore is saved on a server of release e710879b. Its retry on an upgraded one gets 409 `key_reused`, not the receipt.
+"""A keyed restore is saved on a server of the last release. Its retry on an upgraded one gets 409 `key_reused`, not the receipt.
 
 The control is a keyed quote.
 """
 
-# needs: e710879b
+# needs: last
 
-import os
 import signal
 
-import _known
-from _known import cluster, give_up, settle
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle
+from _peers import LAST, call, give_up, new, ok, token, verdict
 
 ADA = token("ada")
 upgraded, _, old = P = cluster()
 old.stop(signal.SIGTERM)
-_known.R = os.environ["RETRACT_E710879B"]
+old.binary = LAST
 old.start()
 settle(P)
 

@@ -6,8 +6,8 @@ In the control the restore comes before that minute is up.
 
 # needs: time
 
-from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, verdict, wait_for
 
 ADA, KIM = token("ada"), token("kim")
 WANTED = {"Pay in 30 days.\nLiability is capped at the fees.\n"}
@@ -31,7 +31,7 @@ for doc, _, last in stories:
     if not ok(b, ADA, doc + "/edits", {"run": last["run"], "base": last["version"], "edits": edits})["saved"]:
         give_up("not saved")
 restore(*control)
-need(lambda: not ok(a, KIM, f"{late[0]}/runs/{late[2]['run']}")["open"], 90, "the run did not end")
+wait_for(lambda: not ok(a, KIM, f"{late[0]}/runs/{late[2]['run']}")["open"], 90, "the run did not end")
 restore(*late)
 heal()
 settle(P)

@@ -3,8 +3,8 @@ is not `redundant`. That revert then outlasts the restore's undo.
 
 In the control a revert takes the restore's place."""
 
-from _known import cluster, give_up, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, KIM, BOT = token("ada"), token("kim"), token("bot", "agent")
 p = cluster(relayed=False)[0]

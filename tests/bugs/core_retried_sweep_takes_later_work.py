@@ -10,8 +10,8 @@ In the control the retry reaches the same server with no cut.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, KIM = token("ada"), token("kim")
 P = cluster(5)

@@ -4,8 +4,8 @@ After the agent's revert his sentence is in another clause, and the report is em
 In the control the clause moves past clause 3 only.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 TEXT = "1. Buyer pays in 30 days.\n\n2. Seller sends the goods.\n\n3. Both keep records.\n\n4. Both sign here.\n"

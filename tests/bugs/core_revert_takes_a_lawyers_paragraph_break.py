@@ -4,8 +4,8 @@ paragraph and leaves one below it, so as Markdown his words join the last clause
 In the control a further clause follows.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 TEXT = "1. Pay in 30 days.\n\n2. Keep all records.\n"

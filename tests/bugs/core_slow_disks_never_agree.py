@@ -7,9 +7,9 @@ The controls are a revert without a key on the same disks, and a keyed one on di
 import os
 import time
 
-from _known import cluster, give_up, settle, status, text
-from _operate import preload
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle, status, text
+from _faults import preload
+from _peers import call, give_up, new, ok, token, verdict
 
 SLOW_MS, PATIENCE = 600, 30
 os.environ.update(

@@ -3,8 +3,8 @@
 In the control Lee makes the undo.
 """
 
-from _known import cluster, give_up, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 LEE = token("lee")
 a, *_ = P = cluster()

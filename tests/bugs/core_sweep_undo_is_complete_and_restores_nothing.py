@@ -3,8 +3,8 @@
 In the control the sweep's revert is put back by undoing its undo.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, KIM = token("ada"), token("kim")
 peer = cluster()[0]

@@ -4,8 +4,8 @@ with no `undone_by`.
 In the control Lee reverts the edit as a span.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 BOT, KIM, LEE = token("bot", "agent"), token("kim"), token("lee")
 a = cluster()[0]

@@ -4,8 +4,8 @@ After the heal Ada undoes that. The receipt says `changed`, but Kim's revert doe
 In the control the cut-off server gets no try.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 ADA, BOT, KIM = token("ada"), token("bot", "agent"), token("kim")
 CLEAN = "Pay in 30 days.\n"

@@ -3,8 +3,8 @@
 In the control the take-back spares nothing.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 BOT, LEE = token("bot", "agent"), token("lee")
 a = cluster()[0]

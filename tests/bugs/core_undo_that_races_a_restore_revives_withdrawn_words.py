@@ -4,8 +4,8 @@ and Lee undoes his revert. Neither side shows `Swiss`, but after the heal it is 
 The controls make only one of the two steps, or the undo before the restore.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 a, b, c, d = P = cluster(4)

@@ -9,8 +9,8 @@ import importlib
 import os
 from pathlib import Path
 
-from _operate import need, preload, until
-from _peers import TMP, verdict
+from _faults import preload
+from _peers import TMP, need, until, verdict
 
 # A process's clocks are ahead by the sizes of two files, in seconds.
 os.environ.update(

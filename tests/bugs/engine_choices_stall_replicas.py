@@ -4,8 +4,8 @@ seconds.
 
 # needs: release, quiet
 
-from _engine import PEERS, Doc, longest_stall, need, tok
-from _peers import ok, verdict
+from _engine import PEERS, Doc, longest_stall, tok
+from _peers import need, ok, verdict
 
 N, LINE = 2000, "Pay within 30 days.\n"
 doc = Doc(LINE * N)

@@ -1,7 +1,7 @@
 """Taking back a run that nobody came near adds a space, if an earlier revert had restored the text beside it."""
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 doc = Doc("See Section 2 below.")
 doc.revert(run=doc.swap("agent", "2", "3")["run"])

@@ -1,7 +1,7 @@
 """A revert of one edit with `keep` changes the text, if an earlier revert has kept the passage that holds that edit."""
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 doc = Doc("Buyer shall pay within 30 days.")
 first = doc.swap("agent", "30", "60")

@@ -3,8 +3,8 @@ reviewer takes the agent's word back. At the heal the servers' repair puts the o
 mark says so, and the undo does not return it. In the control nobody reverts, and the text reads `10 500`.
 """
 
-from _known import cluster, cut, give_up, heal, need, settle, text, until
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, until, verdict, wait_for
 
 ADA, LEE, BOB, AGENT = token("ada"), token("lee"), token("bob"), token("drafter", "agent")
 a, b, c = P = cluster()
@@ -26,7 +26,7 @@ def loses_the_edit(reverts):
     heal()
     settle(P)
     is_lost = until(lambda: "5" not in text(a, doc), 1)
-    need(lambda: len({text(p, doc) for p in P}) == 1, 10, "the copies differ")
+    wait_for(lambda: len({text(p, doc) for p in P}) == 1, 10, "the copies differ")
     places = ok(b, ADA, doc + "/places")
     print(repr(text(b, doc)), [(it.get("why") or it["kind"], it["text"]) for it in places["check"] + places["places"]])
     if revert:

@@ -3,8 +3,8 @@ makes it 65. The servers' repair hides that saved key, which the reviewer never 
 In the control the lawyer retypes the whole number instead.
 """
 
-from _known import cluster, cut, give_up, heal, need, settle, text, until
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, until, verdict, wait_for
 
 ADA, LEE, AGENT = token("ada"), token("lee"), token("drafter", "agent")
 a, b, c = P = cluster()
@@ -27,7 +27,7 @@ def loses(at, delete, insert):
     heal()
     settle(P)
     is_lost = until(lambda: insert not in text(a, doc), 1)
-    need(lambda: len({text(p, doc) for p in P}) == 1, 10, "the copies differ")
+    wait_for(lambda: len({text(p, doc) for p in P}) == 1, 10, "the copies differ")
     places = ok(b, ADA, doc + "/places")
     print(repr(text(b, doc)), [(it.get("why") or it["kind"], it["text"]) for it in places["check"] + places["places"]])
     return is_lost

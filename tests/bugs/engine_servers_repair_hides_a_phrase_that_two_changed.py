@@ -5,8 +5,8 @@ In the control the colleague does nothing.
 
 import time
 
-from _engine import Doc, need
-from _peers import verdict
+from _engine import Doc
+from _peers import need, verdict
 
 
 def keeps_their_letters(colleague_types):

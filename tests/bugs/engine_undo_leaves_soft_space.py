@@ -1,7 +1,7 @@
 """Two racing replacements of one word touch. Both are taken back and both reverts undone, and a space now parts them."""
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 # Which of the two comes first depends on the random names of their runs.
 for _ in range(40):

@@ -1,7 +1,7 @@
 """Undoing the revert of an author also lifts an earlier revert, by first and last change, of one of their runs."""
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 doc = Doc("Pay within 30 days.\nThe cap is $500.\n")
 runs = [doc.open("agent"), doc.open("agent")]

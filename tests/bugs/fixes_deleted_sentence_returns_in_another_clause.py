@@ -4,9 +4,8 @@ writes a new one in its place. The revert puts the deleted sentence into that ot
 In the control the paragraph has a third sentence.
 """
 
-from _engine import need
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 GONE, MOVED = " It also pays all duty.", "Buyer pays the tax."
 

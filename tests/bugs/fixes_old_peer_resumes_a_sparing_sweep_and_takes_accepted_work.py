@@ -1,23 +1,20 @@
 """Kim's undo brought back two runs, and Lee accepted one. A sparing sweep of Kim on an upgraded server is complete and right.
-A resume of it on a server of e710879b takes the accepted run too.
+A resume of it on a server of the last release takes the accepted run too.
 
 In the control the resume goes to an upgraded server.
 """
 
-# open: fixes-7
-# needs: e710879b
+# needs: last
 
-import os
 import signal
 
-import _known
-from _known import cluster, give_up, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import LAST, give_up, new, ok, token, verdict
 
 BOT, LEE = token("bot", "agent"), token("lee")
 a, b, old = P = cluster()
 old.stop(signal.SIGTERM)
-_known.R = os.environ["RETRACT_E710879B"]
+old.binary = LAST
 old.start()
 settle(P)
 

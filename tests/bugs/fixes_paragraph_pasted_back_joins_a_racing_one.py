@@ -4,10 +4,8 @@ its line, and puts it back by Enter and paste. The two paragraphs end on one lin
 It depends on how the two Enters are ordered, so it is tried 12 times. In the control Kim pastes hers elsewhere.
 """
 
-from _engine import need
-from _known import until
 from _lines import Text
-from _peers import verdict
+from _peers import need, until, verdict
 
 LINES = ["Buyer pays the tax.", "Seller ships the goods.", "Notice goes by post.", "Ohio law applies.", "No jury sits."]
 

@@ -6,8 +6,8 @@ In the control the first try is left out.
 
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict
 
 BOT, KIM, LEE = token("bot", "agent"), token("kim"), token("lee")
 a, b, c = P = cluster()

@@ -4,8 +4,8 @@ A sweep of Kim with `spare_accepted` takes the accepted edit out.
 In the controls Kim only undoes, or only restores.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 BOT, LEE = token("bot", "agent"), token("lee")
 a = cluster()[0]

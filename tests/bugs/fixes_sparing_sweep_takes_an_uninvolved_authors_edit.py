@@ -4,8 +4,8 @@ both, as they stood before her steps. With `spare_accepted` it takes the agent's
 In the controls nothing is accepted, or the sweep does not spare.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 BOT, LEE = token("bot", "agent"), token("lee")
 BOTH = "Pay in 45 days.\nThe law is Swiss.\n"

@@ -6,8 +6,8 @@ In the control the second run is in a document of its own, so it stays unsure.
 
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA = token("ada")
 a, b, c = P = cluster()

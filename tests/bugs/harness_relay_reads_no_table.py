@@ -4,7 +4,8 @@ import socket
 import subprocess
 import sys
 
-from _known import HOST, Peer, caller_of
+from _cluster import Peer, caller_of
+from _network import HOST
 from _peers import KIDS, verdict
 
 

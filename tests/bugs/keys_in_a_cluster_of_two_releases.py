@@ -1,12 +1,11 @@
-"""Keyed writes take effect once where some holders run release e710879b: in calm, on two peers at once, and on both sides of a cut."""
-# needs: time, e710879b
+"""Keyed writes take effect once where some holders run the last release: in calm, on two peers at once, and on both sides of a cut."""
+# needs: time, last
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 
-import _known
-from _known import Peer, cut, heal, settle, text, until
-from _peers import FOUNDED, R, call, new, ok, token
+import _cluster
+from _cluster import FOUNDED, Peer, cut, heal, settle, text
+from _peers import LAST, R, call, new, ok, token, until
 from _user import Cases, quote
 
 ADA, BOT, cases = token("ada"), token("bot", "agent"), Cases()
@@ -14,9 +13,9 @@ ADA, BOT, cases = token("ada"), token("bot", "agent"), Cases()
 
 def mixed(old, count):
     FOUNDED.clear()
-    peers = [Peer(f"m{len(_known.ALL)}") for _ in range(count)]
+    peers = [Peer(f"m{len(_cluster.ALL)}") for _ in range(count)]
     for n, peer in enumerate(peers):
-        _known.R, peer.join = os.environ["RETRACT_E710879B"] if n >= count - old else R, peers
+        peer.binary, peer.join = LAST if n >= count - old else R, peers
         peer.start()
     settle(peers)
     return peers

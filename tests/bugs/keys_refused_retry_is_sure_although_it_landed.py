@@ -2,7 +2,7 @@
 
 import sys
 
-from _known import cluster, settle
+from _cluster import cluster, settle
 from _peers import ROOT, call, new, ok, token
 from _user import Cases
 

@@ -4,8 +4,8 @@ can. The repeat also takes the work that the author has begun there since the fi
 import subprocess
 from typing import Any
 
-from _known import Peer, R, cluster, cut, heal, need, settle, text, until
-from _peers import call, new, ok, token
+from _cluster import Peer, cluster, cut, heal, settle, text
+from _peers import R, call, new, ok, token, until, wait_for
 from _user import Cases, quote
 
 TEXT, BODY = "Pay in 30 days.\nThe law is English.\nNotice goes by post.\n", {"author": "max", "key": "k"}
@@ -27,7 +27,7 @@ def prepare() -> str:
 def take_back(peer: Peer, doc: str, status: int, **more: str) -> Any:
     """In the first moments of a cut it gets 409."""
     body = {**BODY, **more, "wait_ms": 300}
-    return need(lambda: (it := call(peer, ADA, doc + "/reverts", body))[0] == status and it, 60, f"no {status}")[1]
+    return wait_for(lambda: (it := call(peer, ADA, doc + "/reverts", body))[0] == status and it, 60, f"no {status}")[1]
 
 
 def twice(first: Peer, second: Peer, doc: str, status: int, **more: str) -> list[str]:
@@ -47,7 +47,7 @@ plain, older, other_name, chosen, unsaved, pinned = (prepare() for _ in range(6)
 laptop.join = P
 laptop.start()
 pin = [R, "pin", pinned[6:], "--url", laptop["url"], "--token", ADA]
-need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 settle(P)
 
 cut([P[4], laptop], P[:4])

@@ -4,8 +4,8 @@ The undo of her first restore then leaves the reverted run in the text. The cont
 
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 BOT, KIM, LEE = token("bot", "agent"), token("kim"), token("lee")
 a, b, c = P = cluster()

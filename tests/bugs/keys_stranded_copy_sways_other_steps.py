@@ -5,8 +5,8 @@ Each story is told twice, and the control leaves the stranded try out.
 
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 KIM, LEE = token("kim"), token("lee")
 a, b, c = P = cluster()

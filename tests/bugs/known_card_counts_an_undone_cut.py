@@ -1,7 +1,7 @@
 """After a cut, its paste and two Ctrl-Z the text is as before, and yet the run counts the characters as deleted."""
 
-from _engine import Doc, need
-from _peers import verdict
+from _engine import Doc
+from _peers import need, verdict
 
 FEES, LAW = "Fees are due in 30 days.\n", "English law applies.\n"
 doc = Doc(FEES + LAW)

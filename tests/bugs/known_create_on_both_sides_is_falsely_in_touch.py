@@ -8,8 +8,7 @@ Two newcomers are enough if the ring puts them side by side.
 import time
 
 from _keys import for_each_matter, two_sides
-from _known import give_up
-from _peers import call, token, verdict
+from _peers import call, give_up, token, verdict
 
 ADA = token("ada")
 EDIT = {"edits": [{"find": "30", "replace": "90"}], "wait_ms": 1000}

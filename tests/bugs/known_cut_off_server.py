@@ -7,7 +7,8 @@ replicas that could save.
 import subprocess
 import time
 
-from _known import Live, cluster, cut, settle, text
+from _cluster import cluster, cut, settle, text
+from _live import Live
 from _peers import R, call, new, ok, token, verdict
 
 sick, b, c = peers = cluster(3)

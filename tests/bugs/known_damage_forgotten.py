@@ -8,8 +8,8 @@ import glob
 import signal
 import time
 
-from _known import cluster, give_up, settle, status, text, until
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, status, text
+from _peers import give_up, new, ok, token, until, verdict
 
 
 def trial(later_edits):

@@ -1,8 +1,8 @@
 """One key has written its words twice. Deleting either copy, reverting the run and undoing that must each give the right text."""
 
+from _cluster import cluster, cut, heal, settle, text
 from _keys import is_once_or_marked
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import new, ok, token
+from _peers import give_up, new, ok, token, until
 from _user import Cases, quote
 
 ADA, BOT = token("ada"), token("bot", "agent")

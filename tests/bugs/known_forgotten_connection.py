@@ -9,8 +9,9 @@ import select
 import subprocess
 import time
 
-from _known import HOST, cluster, give_up, relay
-from _peers import KIDS, R, new, token, verdict
+from _cluster import cluster
+from _network import HOST, relay
+from _peers import KIDS, R, give_up, new, token, verdict
 
 peers = cluster(3, relayed=False)
 bot = token("bot", "agent")

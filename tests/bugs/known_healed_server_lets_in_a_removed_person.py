@@ -7,12 +7,12 @@ then still lets her read words that a colleague wrote there after the removal. I
 import random
 import time
 
-import _known
-from _known import cluster, cut, give_up, heal, need, settle
-from _peers import call, new, ok, token, verdict
+import _cluster
+from _cluster import cluster, cut, heal, settle
+from _peers import call, give_up, new, ok, token, verdict, wait_for
 
 ADA, EVE = token("ada"), token("eve")
-DELAY, gate = [0], _known.Peer.gate
+DELAY, gate = [0], _cluster.Peer.gate
 
 
 def slow_gate(peer, conn):
@@ -20,7 +20,7 @@ def slow_gate(peer, conn):
     return lambda: time.sleep(DELAY[0]) or held()
 
 
-_known.Peer.gate = slow_gate
+_cluster.Peer.gate = slow_gate
 a, b, c = P = cluster()
 
 
@@ -40,7 +40,7 @@ def seconds_open(delay):
     ok(a, ADA, doc + "/share", {"remove": ["eve"]})["saved"] or give_up("the removal is not saved")
     DELAY[0] = delay
     heal()
-    need(lambda: call(c, "", "/health")[1].get("ready"), 30, "no link")
+    wait_for(lambda: call(c, "", "/health")[1].get("ready"), 30, "no link")
     linked, last = time.time(), 0
     ok(c, ADA, doc + "/edits", {"edits": [{"find": "Start.", "replace": "Start. SECRET"}], "wait_ms": 0})
     while time.time() < linked + 60 and "SECRET" in call(c, EVE, doc)[1].get("text", ""):

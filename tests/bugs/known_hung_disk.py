@@ -8,8 +8,9 @@ import os
 import subprocess
 import time
 
-from _known import Live, cluster, give_up, settle
-from _peers import TMP, R, call, new, ok, token, verdict
+from _cluster import cluster, settle
+from _live import Live
+from _peers import TMP, R, call, give_up, new, ok, token, verdict
 
 flag, shim = TMP + "/hang", TMP + "/hang.so"
 source = f"""#include <unistd.h>

@@ -6,9 +6,9 @@ repeated on the other. Both say that the edit is saved, and after the heal it sh
 
 import time
 
+from _cluster import heal, settle, text
 from _keys import for_each_matter, is_once_or_marked, two_sides
-from _known import give_up, heal, settle, text
-from _peers import call, ok, token, verdict
+from _peers import call, give_up, ok, token, verdict
 
 ADA = token("ada")
 EDIT = {"edits": [{"find": "days.", "replace": "days. A fee of $500 is due."}], "key": "add-fee", "wait_ms": 1000}

@@ -4,8 +4,8 @@ torn from its place.
 
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)
 ada, bot = token("ada"), token("bot", "agent")

@@ -7,8 +7,8 @@ homes are away.
 import subprocess
 import time
 
-from _known import Peer, cluster, cut, heal, need, settle, text
-from _peers import R, call, new, verdict
+from _cluster import Peer, cluster, cut, heal, settle, text
+from _peers import R, call, new, verdict, wait_for
 
 a, b, c = peers = cluster(3)
 laptop = Peer("ada-laptop", "ada")
@@ -16,7 +16,7 @@ laptop.join = peers
 laptop.start()
 ada = laptop.token
 doc, _ = new(a, ada, "Pay within 30 days.")  # open to the whole firm
-need(
+wait_for(
     lambda: (
         subprocess.run(
             [R, "pin", doc[6:], "--url", laptop["url"], "--token", ada], check=False, capture_output=True
@@ -39,5 +39,5 @@ print(
     repr(text(a, doc)),
 )
 heal()
-need(lambda: "60" in text(b, doc), 15, "the edit did not spread after the heal")
+wait_for(lambda: "60" in text(b, doc), 15, "the edit did not spread after the heal")
 verdict(not reply.get("saved"))

@@ -5,8 +5,8 @@
 import os
 import time
 
-from _known import Peer, settle, until
-from _peers import call, new, token, verdict
+from _cluster import Peer, settle
+from _peers import call, new, token, until, verdict
 
 peers = [Peer("m%d" % i, relayed=False) for i in range(3)]
 a, b, c = peers

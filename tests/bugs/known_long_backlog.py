@@ -1,7 +1,7 @@
 """A one-core peer that missed a million changes needs over 5 s to catch up. Needs `retract-bench` beside $RETRACT."""
 
-# needs: release, memory, quiet
-# open, shows sometimes: known-17
+# needs: release, memory, quiet, speed
+# open: known-17
 
 import http.client
 import os
@@ -10,8 +10,8 @@ import signal
 import subprocess
 import time
 
-from _known import ADMIN, KEY, cluster, give_up, settle, status, until
-from _peers import KIDS, TMP, R, verdict
+from _cluster import ADMIN, cluster, settle, status
+from _peers import KEY, KIDS, TMP, R, give_up, until, verdict
 
 CHANGES, bench = int(os.environ.get("CHANGES", "1000000")), os.path.dirname(R) + "/retract-bench"
 a, b, c = peers = cluster(3, "--grace", "1h", relayed=False)

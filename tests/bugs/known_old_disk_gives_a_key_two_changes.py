@@ -8,9 +8,9 @@ import shutil
 import signal
 import time
 
+from _cluster import cluster, cut, heal, settle, text
 from _keys import is_once_or_marked
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _peers import call, give_up, new, ok, token, until, verdict
 
 ADA = token("ada")
 EDIT = {"edits": [{"find": "days.", "replace": "days. A fee of $500 is due."}], "key": "add-fee"}

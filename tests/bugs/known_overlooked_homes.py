@@ -8,8 +8,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import Peer, cluster, give_up, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import Peer, cluster, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 old = cluster(7, relayed=False)
 ada, eve = token("ada"), token("eve")

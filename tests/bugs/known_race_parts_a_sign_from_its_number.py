@@ -2,8 +2,8 @@
 reverted, and the text has `- 671`. In the control the colleague has seen the minus.
 """
 
-from _engine import Doc, need
-from _peers import verdict
+from _engine import Doc
+from _peers import need, verdict
 
 
 def final_text(races):

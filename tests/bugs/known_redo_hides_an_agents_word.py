@@ -3,8 +3,8 @@ lawyer corrects one letter. Putting the agent's run back then gives neither its 
 the control no letter is corrected.
 """
 
-from _engine import Doc, need
-from _peers import verdict
+from _engine import Doc
+from _peers import need, verdict
 
 
 def final_text(corrects):

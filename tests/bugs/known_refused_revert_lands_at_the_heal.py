@@ -4,8 +4,8 @@ then or later. The run is reverted at the heal all the same, so the retry has to
 In the control the second server gets the only try, which is refused and does nothing.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, BOT = token("ada"), token("bot", "agent")
 a, b, c = P = cluster()

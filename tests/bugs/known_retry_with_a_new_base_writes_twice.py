@@ -4,9 +4,9 @@ and that version as `base`. After the heal the words show twice with no mark. Th
 
 import time
 
+from _cluster import cluster, cut, heal, settle, text
 from _keys import is_once_or_marked
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _peers import call, give_up, new, ok, token, verdict
 
 ADA, BOT = token("ada"), token("bot", "agent")
 a, b, c = P = cluster()

@@ -3,8 +3,8 @@ back. The text once had a word that nobody wrote. In the control the servers are
 comes first.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, LEE = token("ada"), token("lee")
 a, b, c = P = cluster()

@@ -5,8 +5,8 @@ know both take its edits unmarked.
 import subprocess
 import time
 
-from _known import ADMIN, Peer, cluster, cut, give_up, heal, need, settle, text, until
-from _peers import R, call, new, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster, cut, heal, settle, text
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 a, b, c = peers = cluster(3)
 laptop = Peer("ada-laptop", "ada")
@@ -14,7 +14,7 @@ laptop.join = peers
 laptop.start()
 ada, bot = laptop.token, token("bot", "agent")
 doc, _ = new(a, ada, "Pay within 30 days.", authors=["ada", "bot"])
-need(
+wait_for(
     lambda: (
         subprocess.run(
             [R, "pin", doc[6:], "--url", laptop["url"], "--token", ada], check=False, capture_output=True

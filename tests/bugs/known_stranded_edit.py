@@ -7,8 +7,8 @@ saved with it.
 import subprocess
 import time
 
-from _known import Peer, cluster, cut, give_up, heal, need, settle, status, text, until
-from _peers import R, call, new, ok, token, verdict
+from _cluster import Peer, cluster, cut, heal, settle, status, text
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 a, b, c = peers = cluster(3)
 laptop = Peer("ada-laptop", "ada")
@@ -16,7 +16,7 @@ laptop.join = peers
 laptop.start()
 ada, rita = laptop.token, token("rita")
 doc, _ = new(a, ada, "Pay within 30 days.")
-need(
+wait_for(
     lambda: (
         subprocess.run(
             [R, "pin", doc[6:], "--url", laptop["url"], "--token", ada], check=False, capture_output=True

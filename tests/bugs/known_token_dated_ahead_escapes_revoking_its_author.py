@@ -7,10 +7,11 @@ That succeeds and is saved, and the token still reads and writes. In the control
 import os
 import time
 
-from _operate import ADA, KEY, OPS, cli, cluster, edit, end, fast_clock, need, ready, run, safe, start, stop
-from _peers import call, new
+from _cluster import ADA, ADMIN, cli, edit, ready, safe, servers, start, terminate
+from _faults import fast_clock
+from _peers import KEY, call, end, need, new, run
 
-P = cluster()
+P = servers()
 
 
 def still_works(author, env):
@@ -18,11 +19,11 @@ def still_works(author, env):
     doc, _ = new(P[0], ADA, "Pay in 30 days.")
     need(edit(P[0], token, doc, "30", "60")[0] == 200, "the token does not work")
     for p in P:
-        stop(p)
+        terminate(p)
         start([p], P)
         ready(*P)
         safe(P[0], 3)
-    result = cli(P[0], OPS, "revoke", "--author", author)
+    result = cli(P[0], ADMIN, "revoke", "--author", author)
     time.sleep(2)
     answers = call(P[0], token, doc)[0], edit(P[0], token, doc, "60", "90")[0]
     print(

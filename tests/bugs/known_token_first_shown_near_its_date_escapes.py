@@ -9,18 +9,19 @@ In the control the token's date is right.
 
 import os
 
-from _operate import KEY, OPS, cli, cluster, end, fast_clock, mint, need, run
-from _peers import call, ok
+from _cluster import ADMIN, cli, servers
+from _faults import fast_clock
+from _peers import KEY, call, end, need, ok, run, token
 
-P = cluster()
+P = servers()
 
 
 def still_works(author: str, seconds: int) -> bool:
-    ok(P[0], mint(author), "/me")
+    ok(P[0], token(author), "/me")
     env = {**os.environ, **fast_clock(seconds)}
-    token = run("token", "--key", KEY, "--author", author, "--kind", "person", env=env).stdout.strip()
-    need(cli(P[0], OPS, "revoke", "--author", author).returncode == 0, "the revocation failed")
-    return call(P[0], token, "/me")[0] != 401
+    tok = run("token", "--key", KEY, "--author", author, "--kind", "person", env=env).stdout.strip()
+    need(cli(P[0], ADMIN, "revoke", "--author", author).returncode == 0, "the revocation failed")
+    return call(P[0], tok, "/me")[0] != 401
 
 
 need(not still_works("max", 0), "the control is wrong")

@@ -7,8 +7,9 @@ hang while it says ready.
 import resource
 import time
 
-from _known import Live, cluster, give_up, settle
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle
+from _live import Live
+from _peers import call, give_up, new, ok, token, verdict
 
 hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 hard >= 10000 or give_up("needs 10,000 descriptors")

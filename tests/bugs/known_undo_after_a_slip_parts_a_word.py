@@ -3,8 +3,8 @@ it, and the revert is undone. The word comes back in two parts. In the control n
 undo.
 """
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 
 def is_inexact(slips):

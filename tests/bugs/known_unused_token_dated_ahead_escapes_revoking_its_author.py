@@ -7,28 +7,29 @@ In the control the token's date is right. Tokens that are made after a revocatio
 
 import os
 
-from _operate import KEY, OPS, cli, cluster, end, fast_clock, mint, need, run
-from _peers import call, ok
+from _cluster import ADMIN, cli, servers
+from _faults import fast_clock
+from _peers import KEY, call, end, need, ok, run, token
 
-P = cluster()
+P = servers()
 
 
 def still_works(author: str, env: dict[str, str]) -> bool:
-    ok(P[0], mint(author), "/me")
-    token = run("token", "--key", KEY, "--author", author, "--kind", "person", env={**os.environ, **env}).stdout.strip()
-    need(cli(P[0], OPS, "revoke", "--author", author).returncode == 0, "the revocation failed")
-    return call(P[0], token, "/me")[0] != 401
+    ok(P[0], token(author), "/me")
+    tok = run("token", "--key", KEY, "--author", author, "--kind", "person", env={**os.environ, **env}).stdout.strip()
+    need(cli(P[0], ADMIN, "revoke", "--author", author).returncode == 0, "the revocation failed")
+    return call(P[0], tok, "/me")[0] != 401
 
 
 def is_let_in_again(author: str, env: dict[str, str]) -> bool:
-    ok(P[0], mint(author), "/me")
+    ok(P[0], token(author), "/me")
     need(
-        run("revoke", "--author", author, "--url", P[0]["url"], "--token", OPS, env={**os.environ, **env}).returncode
+        run("revoke", "--author", author, "--url", P[0]["url"], "--token", ADMIN, env={**os.environ, **env}).returncode
         == 0,
         "the revocation failed",
     )
-    token = run("token", "--key", KEY, "--author", author, "--kind", "person", env={**os.environ, **env}).stdout.strip()
-    return all(call(p, token, "/me")[0] == 200 for p in P)
+    tok = run("token", "--key", KEY, "--author", author, "--kind", "person", env={**os.environ, **env}).stdout.strip()
+    return all(call(p, tok, "/me")[0] == 200 for p in P)
 
 
 need(not still_works("max", {}), "the control is wrong")

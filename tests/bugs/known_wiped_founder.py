@@ -6,8 +6,8 @@ a complete sweep, Safe.
 
 import time
 
-from _known import Peer, cut, heal, settle, status, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import Peer, cut, heal, settle, status, text
+from _peers import call, new, ok, token, until, verdict
 
 peers = [Peer("m%d" % i) for i in range(4)]
 founder = peers[0]

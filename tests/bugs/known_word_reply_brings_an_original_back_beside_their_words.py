@@ -3,8 +3,8 @@ days`. Taking the agent back gives `one month ninety`. In the control a colleagu
 and the three words stay, as rule 3 says.
 """
 
-from _known import cluster, give_up
-from _peers import ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, ok, token, verdict
 from _word import altered, p, word_file
 
 P, ADA, BOT = cluster(relayed=False)[0], token("ada"), token("bot", "agent")

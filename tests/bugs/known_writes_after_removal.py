@@ -4,8 +4,8 @@ unmarked.
 
 import time
 
-from _known import ADMIN, cluster, cut, give_up, heal, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, verdict
 from _user import Mcp
 
 a, b, c = peers = cluster(3)

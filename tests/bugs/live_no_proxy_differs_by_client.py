@@ -20,8 +20,8 @@ if len(sys.argv) == 1:
         "unshare", ["unshare", "-rnm", "sh", "-c", network + ' && exec "$0" "$1" inside', sys.executable, __file__]
     )
 
-from _known import ADMIN, KEY, give_up, need
-from _peers import KIDS, ROOT, TMP, R, found, verdict
+from _cluster import ADMIN, found
+from _peers import KEY, KIDS, ROOT, TMP, R, give_up, verdict, wait_for
 
 URL, CERT = "https://p1.office.test:7400", TMP + "/cert.pem"
 shell = """echo '10.9.0.1 p1.office.test' > hosts && mount --bind hosts /etc/hosts && openssl req -x509 -newkey rsa:2048 \
@@ -59,7 +59,7 @@ def goes_straight(line, no_proxy):
         line, env=ENV | {"NO_PROXY": no_proxy}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     )
     KIDS.append(child)
-    need(lambda: asked.is_set() or child.poll() is not None, 40, "a client did not end")
+    wait_for(lambda: asked.is_set() or child.poll() is not None, 40, "a client did not end")
     child.kill()
     child.wait()
     return not asked.wait(0.1)
@@ -71,7 +71,7 @@ def straight(no_proxy):
     return len(names)
 
 
-need(
+wait_for(
     lambda: (
         subprocess.run(CLIENTS["commands"], env={"SSL_CERT_FILE": CERT}, capture_output=True, check=False).returncode
         in (0, 3)

@@ -4,8 +4,9 @@ import http.server
 import sys
 import threading
 
-from _known import HOST, cluster, give_up
-from _peers import ROOT, new, token, verdict
+from _cluster import cluster
+from _network import HOST
+from _peers import ROOT, give_up, new, token, verdict
 
 sys.path.insert(0, str(ROOT / "clients/python/src"))
 import retract

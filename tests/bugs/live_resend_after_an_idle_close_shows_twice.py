@@ -1,8 +1,9 @@
 """A live edit is on a peer that stops. Its run is closed as idle, and its resend elsewhere shows twice after the restart."""
 
 # needs: time
-from _known import Live, cluster, cut, give_up, heal, need, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _live import Live
+from _peers import give_up, new, ok, token, verdict, wait_for
 
 peers = a, b, c = cluster(3)
 ada = token("ada")
@@ -28,7 +29,7 @@ def copies(is_long):
         give_up("the edit was not taken")
     a.stop(15)
     if is_long:
-        need(lambda: not ok(b, ada, f"{doc}/runs/{run}")["open"], 100, "the run was not closed")
+        wait_for(lambda: not ok(b, ada, f"{doc}/runs/{run}")["open"], 100, "the run was not closed")
     socket = Live(b, doc, ada)
     code = ask(socket, "edit", n=1, run=run, **edit).get("code")
     if code == "run_closed":

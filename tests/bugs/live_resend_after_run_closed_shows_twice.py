@@ -1,7 +1,8 @@
 """A resent live edit gets `run_closed` from a peer that lacks its first copy. Done as live.md says, it shows twice."""
 
-from _known import Live, cluster, cut, give_up, heal, settle, text
-from _peers import new, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _live import Live
+from _peers import give_up, new, ok, token
 from _user import Cases
 
 peers = a, b, c = cluster(3)

@@ -3,8 +3,8 @@
 The reviewer's peer takes itself for the agent's, so it asks nobody.
 """
 
-from _known import cluster, cut, heal, settle, text, until
-from _peers import call, new, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, new, ok, token, until
 from _user import Cases
 
 peers = a, b, c = cluster(3)

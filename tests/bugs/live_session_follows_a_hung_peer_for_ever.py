@@ -9,8 +9,8 @@ Each call starts the count of the silence again, so the mirror stays stale, with
 import signal
 
 import _session
-from _known import cluster, give_up
-from _peers import new, ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, new, ok, token, verdict
 
 _session.build()
 peers = cluster(3, relayed=False)

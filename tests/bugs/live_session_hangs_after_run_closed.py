@@ -9,8 +9,8 @@ The refused edit stays among the unsaved ones, and `open` and `flush` wait for i
 import threading
 
 import _session
-from _known import cluster, give_up
-from _peers import new, ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, new, ok, token, verdict
 
 _session.build()
 peer, ada = cluster(3, relayed=False)[0], token("ada")

@@ -6,8 +6,8 @@
 import threading
 
 import _session
-from _known import cluster, cut, give_up, heal, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 _session.build()
 peers = a, b, c = cluster(3)

@@ -9,8 +9,9 @@ An edit that names its own base is taken by the peer all the same. The caller ma
 import time
 
 import _session
-from _known import HOST, cluster, give_up, relay, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _network import HOST, relay
+from _peers import give_up, new, ok, token, verdict
 
 _session.build()
 peers = cluster(3, relayed=False)

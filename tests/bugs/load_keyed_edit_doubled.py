@@ -2,7 +2,7 @@
 
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import call, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)

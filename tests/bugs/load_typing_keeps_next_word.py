@@ -2,8 +2,8 @@
 never change it.
 """
 
-from _engine import Doc, need
-from _peers import verdict
+from _engine import Doc
+from _peers import need, verdict
 
 
 def play(name, before, after, erase=0):

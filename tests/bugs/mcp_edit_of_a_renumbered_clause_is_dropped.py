@@ -2,7 +2,8 @@
 clause 3 in the same words. The call has another `version` and means other text, but is dropped as "identical", with
 `changed: true`. So is a second move by numbers."""
 
-from _user import Cases, Firm, Mcp, give_up, quote
+from _peers import give_up
+from _user import Cases, Firm, Mcp, quote
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls, firm.agent)

@@ -3,10 +3,10 @@
 import json
 import urllib.request
 
-from _operate import ADA, cli, cluster, end, laptop, mint, need, ready, safe, start, stop, until
-from _peers import ok
+from _cluster import ADA, cli, laptop, ready, safe, servers, start, terminate
+from _peers import end, need, ok, token, until
 
-peers, bot = cluster(), mint("bot", "agent")
+peers, bot = servers(), token("bot", "agent")
 doc = ok(peers[0], ADA, "/docs", {"title": "t", "text": "1. Parties. Acme.\n\n2. Fees. Pay within 30 days.\n"})["id"]
 replicas = lambda: ok(peers[0], ADA, f"/docs/{doc}")["replicas"]
 
@@ -30,13 +30,13 @@ def tool(name: str, **arguments: object) -> dict:
 
 laptops = []
 for number, owner in ((8, "ada"), (9, "ben")):
-    own, token = laptop(number, owner)
+    own, tok = laptop(number, owner)
     start([own], peers)
     ready(own)
-    need(cli(own, token, "pin", doc).returncode == 0, "the pin failed")
+    need(cli(own, tok, "pin", doc).returncode == 0, "the pin failed")
     laptops.append(own)
 need(until(lambda: sum(it["in_touch"] for it in replicas()) == 5, 30), "the laptops are not listed")
-stop(*laptops)
+terminate(*laptops)
 need(until(lambda: sum(not it["in_touch"] for it in replicas()) == len(laptops), 30), "the laptops stay in touch")
 safe(peers[0], 3)
 run = ok(peers[0], bot, f"/docs/{doc}/runs", {"label": "Fees"})["run"]

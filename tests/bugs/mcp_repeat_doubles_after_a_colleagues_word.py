@@ -4,7 +4,8 @@ its first words. It is the same clause with the same number, but the edit is mad
 In the controls the lawyer changes another clause.
 """
 
-from _user import Cases, Firm, Mcp, give_up, quote
+from _peers import give_up
+from _user import Cases, Firm, Mcp, quote
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls, firm.agent)

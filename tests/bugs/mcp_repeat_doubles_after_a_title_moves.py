@@ -4,7 +4,8 @@ old title to a sub-clause. The words are still in clause 2, but the edit is made
 In the control the sub-clause gets another title.
 """
 
-from _user import Cases, Firm, Mcp, give_up, quote
+from _peers import give_up
+from _user import Cases, Firm, Mcp, quote
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls, firm.agent)

@@ -3,8 +3,8 @@
 In the control the reviewer reverts both.
 """
 
-from _peers import verdict
-from _user import Firm, Mcp, give_up, quote
+from _peers import give_up, verdict
+from _user import Firm, Mcp, quote
 
 firm = Firm()
 mcp = Mcp(firm.urls, firm.agent)

@@ -4,8 +4,8 @@ the amount stands, so its repeat is made anew, and fails in place of giving the 
 The control has no `renumber`.
 """
 
-from _peers import verdict
-from _user import Firm, Mcp, give_up, quote
+from _peers import give_up, verdict
+from _user import Firm, Mcp, quote
 
 firm = Firm()
 mcp = Mcp(firm.urls, firm.agent)

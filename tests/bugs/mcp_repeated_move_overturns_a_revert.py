@@ -4,8 +4,8 @@ The agent reads and repeats the call, whose names all mean what they did. The mo
 In the control there is no `renumber`.
 """
 
-from _peers import ok
-from _user import Cases, Firm, Mcp, give_up
+from _peers import give_up, ok
+from _user import Cases, Firm, Mcp
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls, firm.agent)

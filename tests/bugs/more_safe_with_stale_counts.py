@@ -6,8 +6,8 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import cluster, need
-from _peers import call, new, token, verdict
+from _cluster import cluster
+from _peers import call, new, token, verdict, wait_for
 
 peers = cluster(3, relayed=False)
 ada, admin = token("ada"), token("ops", "admin")
@@ -21,12 +21,12 @@ def safe(peer):
     return status == 200 and reply["safe"] and reply
 
 
-need(lambda: safe(peers[0]), 30, "never safe")
+wait_for(lambda: safe(peers[0]), 30, "never safe")
 for peer in peers * 2:
     peer.stop()
     shutil.rmtree(peer.dir)
     peer.start()
-    reply = need(lambda: safe(peer), 60, "never safe again")
+    reply = wait_for(lambda: safe(peer), 60, "never safe again")
     counts = [reply["documents"], *(each["documents"] for each in reply["peers"])]
     if set(counts) != {2000}:
         wrong.append(counts)

@@ -10,17 +10,17 @@ import subprocess
 import tempfile
 import time
 
-from _operate import ADA, cluster, end, need, ready, run, safe, server, start, stop, until
-from _peers import KIDS, TMP, R, new
+from _cluster import ADA, ready, safe, server, servers, start, terminate
+from _peers import KIDS, TMP, R, end, need, new, run, until
 
-P = cluster()
+P = servers()
 [new(P[0], ADA, os.urandom(150_000).hex()) for _ in range(60)]
 safe(P[0], 3)
 p = P[0]
 number = lambda result: int(re.search(r"\d+", result or "0")[0])
 # Restoring puts each document in a snapshot, where those of an older peer are.
 run("backup", "--dir", p["dir"], TMP + "/first")
-stop(p)
+terminate(p)
 need(number(run("restore", "--dir", p["dir"], TMP + "/first").stdout) == 60, "no restore")
 start([p], P)
 ready(p)

@@ -3,7 +3,7 @@
 import glob
 import os
 
-from _operate import end, need
+from _peers import end, need
 from _staggered import NEW, OLD, back_up, early, restore
 
 # As the peers do after a week.

@@ -7,10 +7,11 @@ CONTROL=1 has that sector read as zeros, and all but its documents are restored.
 import os
 import re
 
-from _operate import ADA, cluster, end, need, preload, run, safe
-from _peers import TMP, new
+from _cluster import ADA, safe, servers
+from _faults import preload
+from _peers import TMP, end, need, new, run
 
-P = cluster()
+P = servers()
 [new(P[0], ADA, os.urandom(4000).hex()) for _ in range(60)]
 safe(P[0], 3)
 need(run("backup", "--dir", P[0]["dir"], TMP + "/bad.backup").returncode == 0, "no backup")

@@ -5,12 +5,12 @@ In the control the folder is whole.
 
 import os
 
-from _operate import OPS, TMP, cluster, end, kill, mint, need, ready, run, safe, server, start
-from _peers import FOUNDED, call, new, ok
+from _cluster import ADMIN, FOUNDED, kill, ready, safe, server, servers, start
+from _peers import TMP, call, end, need, new, ok, run, token
 
-P, eve = cluster(), mint("eve")
+P, eve = servers(), token("eve")
 doc, _ = new(P[0], eve, "Pay in 30 days.")
-need(not ok(P[0], OPS, "/tokens/revoke", {"token": eve})["unconfirmed"], "a server lacks the revocation")
+need(not ok(P[0], ADMIN, "/tokens/revoke", {"token": eve})["unconfirmed"], "a server lacks the revocation")
 safe(P[0], 3)
 kill(*P)
 os.remove(P[1]["dir"] + "/blob-roster")

@@ -9,10 +9,10 @@ import shutil
 import signal
 import time
 
-from _operate import ADA, OPS, cli, cluster, edit, end, kill, need, ready, safe, start, status, tell, text, until
-from _peers import call, new, ok
+from _cluster import ADA, ADMIN, cli, edit, kill, ready, safe, servers, start, status, tell, text_or_error
+from _peers import call, end, need, new, ok, until
 
-P = cluster((1, 2, 3, 4))
+P = servers((1, 2, 3, 4))
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 safe(P[0], 4)
 time.sleep(3)
@@ -37,15 +37,15 @@ def new_disk():
 
 if os.environ.get("CONTROL"):
     new_disk()
-drain = cli(C, OPS, "drain", A["machine"], "--no-wait")
+drain = cli(C, ADMIN, "drain", A["machine"], "--no-wait")
 print("drain:", drain.returncode, drain.stdout, drain.stderr)
 if not os.environ.get("CONTROL"):
     new_disk()
 is_safe = until(lambda: status(C).get("safe"), 15)
-print(cli(C, OPS, "status").stdout)
+print(cli(C, ADMIN, "status").stdout)
 read = call(C, ADA, D)[1]
 print(read.get("text"), [(it["machine"], it["in_touch"]) for it in read.get("replicas", [])])
 need(drain.returncode or "keep its disk" in drain.stderr, "the drain says something else")
 start([A], P[:3])
-print("with its disk back, the edit returns:", until(lambda: "60" in text(C, D), 15))
+print("with its disk back, the edit returns:", until(lambda: "60" in text_or_error(C, D), 15))
 end("Safe without a saved edit, and nobody accepted a loss" if is_safe and "60" not in read.get("text", "") else "")

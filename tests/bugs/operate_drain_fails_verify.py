@@ -11,18 +11,18 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _operate import OPS, cli, cluster, end, mint, need, ready, run, safe, start, stop
-from _peers import TMP, new
+from _cluster import ADMIN, cli, ready, safe, servers, start, terminate
+from _peers import TMP, end, need, new, run, token
 
-P = cluster((1, 2, 3, 4))
-tokens = [mint(f"u{i}") for i in range(8)]
+P = servers((1, 2, 3, 4))
+tokens = [token(f"u{i}") for i in range(8)]
 with ThreadPoolExecutor(8) as pool:
     list(pool.map(lambda i: new(P[i % 4], tokens[i % 8], f"Doc {i}. " * 50), range(6000)))
 safe(P[0], 4)
 time.sleep(3)
 p = P[3]
 # Restoring puts each document in a snapshot, where those of an older peer are.
-stop(p)
+terminate(p)
 need(run("backup", "--dir", p["dir"], TMP + "/first").returncode == 0, "no backup")
 need(run("restore", "--dir", p["dir"], TMP + "/first").returncode == 0, "no restore")
 start([p], P[:3])
@@ -46,7 +46,7 @@ def repeat(command):
 threads = [threading.Thread(target=repeat, args=(command,)) for command in ("verify", "backup") * 2]
 [thread.start() for thread in threads]
 try:
-    time.sleep(4) if os.environ.get("CONTROL") else need(cli(P[0], OPS, "drain", "m4").returncode == 0, "no drain")
+    time.sleep(4) if os.environ.get("CONTROL") else need(cli(P[0], ADMIN, "drain", "m4").returncode == 0, "no drain")
 finally:
     is_over = True
 [thread.join() for thread in threads]

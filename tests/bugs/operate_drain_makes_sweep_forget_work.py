@@ -8,8 +8,8 @@ laptop brings the edit back, and the operator drains the dead server. The resume
 import subprocess
 import time
 
-from _known import ADMIN, Peer, cluster, cut, give_up, heal, need, settle, text
-from _peers import R, call, new, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster, cut, heal, settle, text
+from _peers import R, call, give_up, new, ok, token, verdict, wait_for
 
 bot, rita = token("bot", "agent"), token("rita")
 
@@ -28,7 +28,7 @@ def is_forgotten(drains):
     homes = {it["machine"] for it in ok(peers[0], rita, doc)["replicas"]}
     c = next(it for it in peers if it.name in homes)
     a, *_ = others = [it for it in peers if it is not c]
-    need(lambda: cli(laptop, laptop.token, "pin", doc[6:]), 20, "no pin")
+    wait_for(lambda: cli(laptop, laptop.token, "pin", doc[6:]), 20, "no pin")
     settle(peers)
     time.sleep(1)
     cut([laptop, c], others)
@@ -46,10 +46,10 @@ def is_forgotten(drains):
 
     show("the sweep", sweep)
     heal()
-    need(lambda: "unlimited" in text(a, doc), 20, "the laptop's edit did not arrive")
+    wait_for(lambda: "unlimited" in text(a, doc), 20, "the laptop's edit did not arrive")
     show("with the laptop back", ok(a, rita, resume, {}))
     if drains:
-        need(lambda: cli(a, ADMIN, "drain", c.name), 15, "a plain drain is refused")
+        wait_for(lambda: cli(a, ADMIN, "drain", c.name), 15, "a plain drain is refused")
         settle(others)
     else:
         c.start()

@@ -6,17 +6,17 @@ CONTROL=1 leaves the join out.
 import os
 import time
 
-from _operate import ADA, OPS, cli, cluster, edit, end, need, ready, run, safe, server, start, status, stop, text, until
-from _peers import TMP, new
-from _replica import flip
+from _cluster import ADA, ADMIN, cli, edit, ready, safe, server, servers, start, status, terminate, text_or_error
+from _faults import flip
+from _peers import TMP, end, need, new, run, until
 
-P = cluster()
+P = servers()
 docs = [new(P[0], ADA, "Pay in 30 days.")[0] for _ in range(6)]
 for i, D in enumerate(docs):
     need(edit(P[0], ADA, D, "30", f"sixty{i}x")[0] == 200, "no edit")
 safe(P[0], 3)
 need(run("backup", "--dir", P[0]["dir"], TMP + "/backup").returncode == 0, "no backup")
-stop(*P)
+terminate(*P)
 [flip(p, f"sixty{i}x") for p in P for i in range(6)]
 start(P, P)
 ready(*P)
@@ -27,11 +27,11 @@ if not os.environ.get("CONTROL"):
     start(P[3:], P[:3])
     ready(P[3])
 time.sleep(5)
-stop(P[-1])
+terminate(P[-1])
 need(run("restore", "--dir", P[-1]["dir"], TMP + "/backup").returncode == 0, "no restore")
 start(P[-1:], P[:3])
 ready(*P)
 is_safe = until(lambda: status(P[0]).get("safe"), 60)
-print("every read has the edit:", all("sixty" in text(p, D) for p in P for D in docs))
-print(cli(P[0], OPS, "status").stdout)
+print("every read has the edit:", all("sixty" in text_or_error(p, D) for p in P for D in docs))
+print(cli(P[0], ADMIN, "status").stdout)
 end("" if is_safe else "the edits are back on all homes, and status still says that no replica has them")

@@ -6,13 +6,13 @@ import resource
 import socket
 import time
 
-from _operate import ADA, cluster, end, need, status
-from _peers import NET, call, new
+from _cluster import ADA, servers, status
+from _peers import NET, call, end, need, new
 
 most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 need(most > 17_000, "too few descriptors")
 resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 idle = []
 try:

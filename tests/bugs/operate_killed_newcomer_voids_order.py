@@ -7,14 +7,14 @@ The dead machine must not be listed as down again. CONTROL=1: the newcomer is ki
 import os
 import time
 
-from _operate import ADA, OPS, cli, cluster, end, health, kill, need, safe, server, start, status, until
-from _peers import new
+from _cluster import ADA, ADMIN, cli, health, kill, safe, server, servers, start, status
+from _peers import end, need, new, until
 
-*P, DEAD = cluster((1, 2, 3, 4))
+*P, DEAD = servers((1, 2, 3, 4))
 [new(P[0], ADA, "Pay in 30 days.") for _ in range(30)]
 safe(P[0], 4)
 kill(DEAD)
-need(until(lambda: cli(P[0], OPS, "drain", "m4").returncode == 0, 30), "not given up")
+need(until(lambda: cli(P[0], ADMIN, "drain", "m4").returncode == 0, 30), "not given up")
 safe(P[0], 3)
 time.sleep(3)
 for n, after_s in enumerate((0, 0.02, 0.05, 0.1)):
@@ -28,6 +28,6 @@ for n, after_s in enumerate((0, 0.02, 0.05, 0.1)):
     start(P[-1:], P[:3])
     time.sleep(3)
     if not until(lambda: status(P[0]).get("safe"), 20):
-        print(after_s, cli(P[0], OPS, "status").stdout[:600], cli(P[0], OPS, "drain", "m4").stderr)
+        print(after_s, cli(P[0], ADMIN, "status").stdout[:600], cli(P[0], ADMIN, "drain", "m4").stderr)
         end("the order is void")
 end("")

@@ -6,19 +6,19 @@ HIT=victim is the control: it damages a later edit of that document.
 import glob
 import os
 
-from _operate import cli, cluster, edit, end, laptop, need, ready, start, status, stop, until
-from _peers import call, ok
+from _cluster import cli, edit, laptop, ready, servers, start, status, terminate
+from _peers import call, end, need, ok, until
 
-P = cluster()
+P = servers()
 L, LEE = laptop(100, "lee")
 start([L], P)
 ready(L)
-stop(L, *P)
+terminate(L, *P)
 start([L], P)
 need(until(lambda: call(L, LEE, "/me")[0] == 200, 20), "the laptop does not start")
 doc = ok(L, LEE, "/docs", {"title": "Draft", "text": "firstword Start.", "wait_ms": 10})["id"]
 need(edit(L, LEE, "/docs/" + doc, "Start.", "Start. victim", "?stale=true", wait_ms=10)[0] == 202, "no edit")
-stop(L)
+terminate(L)
 with open(glob.glob(L["dir"] + "/log-*1")[0], "r+b") as log:
     log.seek(log.read().index(os.environ.get("HIT", "firstword").encode()))
     log.write(b"#")

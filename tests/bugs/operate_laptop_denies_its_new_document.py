@@ -7,10 +7,10 @@ import collections
 import os
 import time
 
-from _operate import ADA, cluster, edit, end, laptop, ready, start
-from _peers import new
+from _cluster import ADA, edit, laptop, ready, servers, start
+from _peers import end, new
 
-P = cluster((1, 2, 3, 4, 5))
+P = servers((1, 2, 3, 4, 5))
 L, LEE = laptop(9, "lee")
 start([L], P[:3])
 ready(L)

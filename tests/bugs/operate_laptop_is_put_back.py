@@ -9,8 +9,8 @@ import shutil
 import subprocess
 import time
 
-from _known import ADMIN, Peer, R, cluster, cut, give_up, heal, need, settle, status, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster, cut, heal, settle, status, text
+from _peers import R, call, give_up, new, ok, token, until, verdict, wait_for
 
 P, ADA = cluster(4), token("ada")
 doc, _ = new(P[0], ADA, "Pay in 30 days.")
@@ -22,7 +22,7 @@ L = Peer("lap", "lee")
 L.join = [B]
 L.start()
 pin = [R, "pin", doc[6:], "--url", L["url"], "--token", L.token]
-need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 time.sleep(4)
 shutil.copytree(L.dir, L.dir + ".copy")
 cut([B, L], [p for p in P if p is not B])

@@ -11,8 +11,8 @@ import socket
 import threading
 import time
 
-from _operate import ADA, OPS, cli, edit, end, kill, laptop, need, ready, safe, server, start, status, text, until
-from _peers import new, ok
+from _cluster import ADA, ADMIN, cli, edit, kill, laptop, ready, safe, server, start, status, text_or_error
+from _peers import end, need, new, ok, until
 
 CUT = threading.Event()
 
@@ -64,16 +64,16 @@ need(code == 200 and reply["saved"], "the edit is not saved")
 kill(B, L)
 CUT.clear()
 time.sleep(4)
-need("30" in text(C, D), "the cut let the edit through")
+need("30" in text_or_error(C, D), "the cut let the edit through")
 if os.environ.get("CONTROL"):
-    cli(C, OPS, "drain", L["machine"], "--no-wait", "--accept-loss")
+    cli(C, ADMIN, "drain", L["machine"], "--no-wait", "--accept-loss")
 else:
     shutil.rmtree(L["dir"])
     start([L], DOORS)
     ready(L)
 time.sleep(3)
-drain = cli(C, OPS, "drain", B["machine"], "--no-wait")
+drain = cli(C, ADMIN, "drain", B["machine"], "--no-wait")
 print("drain:", drain.returncode, drain.stdout, drain.stderr)
 is_safe = until(lambda: status(C).get("safe"), 10)
-print("safe:", bool(is_safe), text(C, D))
-end("Safe without a saved edit, and nobody accepted a loss" if is_safe and "60" not in text(C, D) else "")
+print("safe:", bool(is_safe), text_or_error(C, D))
+end("Safe without a saved edit, and nobody accepted a loss" if is_safe and "60" not in text_or_error(C, D) else "")

@@ -2,8 +2,8 @@
 
 import os
 
-from _operate import ADA, OPS, cli, end, need, ready, run, server, start, stop, until
-from _peers import call, ok
+from _cluster import ADA, ADMIN, cli, ready, server, start, terminate
+from _peers import call, end, need, ok, run, until
 
 PEER = server(1)
 start([PEER], [PEER])
@@ -11,14 +11,14 @@ ready(PEER)
 ids = [ok(PEER, ADA, "/docs", {"title": "t", "text": "Pay in 30 days.", "wait_ms": 100})["id"] for _ in range(2)]
 for words in "sixtyish", "ninety":
     ok(PEER, ADA, f"/docs/{ids[0]}/edits", {"edits": [{"find": "days", "replace": words + " days"}], "wait_ms": 100})
-stop(PEER)
+terminate(PEER)
 with open(PEER["dir"] + "/log-0000000001", "r+b") as log:
     log.seek(need(log.read().find(b"sixtyish") + 1, "the edit is not in the log") - 1)
     log.write(b"r")
 os.remove(PEER["dir"] + "/witness-0000000001")
 start([PEER], [PEER])
 need(until(lambda: call(PEER, ADA, "/docs/" + ids[0])[1].get("lost_changes"), 60), "no alarm")
-need(cli(PEER, OPS, "accept-loss", ids[0]).returncode == 0, "the loss was not accepted")
+need(cli(PEER, ADMIN, "accept-loss", ids[0]).returncode == 0, "the loss was not accepted")
 VERIFY = "verify", "--dir", PEER["dir"]
 # The bytes may have held other documents too, and nobody has accepted that.
 said = run(*VERIFY)
@@ -26,7 +26,9 @@ if said.returncode != 1 or "--accept-loss" not in said.stderr:
     end(f"verify names no way out: {said.stderr}")
 if run(*VERIFY, "--accept-loss").returncode == 0:
     end("the folder of a running peer was written to")
-stop(PEER)
+# The document gets a new snapshot on another thread, which a stop does not wait for.
+need(until(lambda: ids[0] not in run(*VERIFY).stderr, 60), "the document stays damaged")
+terminate(PEER)
 accepted = run(*VERIFY, "--accept-loss")
 start([PEER], [PEER])
 ready(PEER)

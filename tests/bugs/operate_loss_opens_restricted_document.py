@@ -7,8 +7,8 @@ CONTROL=1 damages an edit that came after the restriction.
 import os
 import time
 
-from _operate import ADA, OPS, cli, cluster, edit, end, mint, need, safe, server, start, status, stop, text, until
-from _peers import call, new, ok
+from _cluster import ADA, ADMIN, cli, edit, safe, server, servers, start, status, terminate, text_or_error
+from _peers import call, end, need, new, ok, token, until
 
 
 def flip(p, word):
@@ -17,13 +17,13 @@ def flip(p, word):
         log.write(bytes([word[0] ^ 1]))
 
 
-P, EVE = cluster(), mint("eve")
+P, EVE = servers(), token("eve")
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 steps = [lambda: edit(P[0], ADA, D, "30", "sixtyish"), lambda: ok(P[0], ADA, D + "/share", {"authors": ["ada"]})]
 [step() for step in (steps[::-1] if os.environ.get("CONTROL") else steps)]
 time.sleep(3)
 safe(P[0], 3)
-stop(*P)
+terminate(*P)
 [flip(p, b"sixtyish") for p in P]
 start(P, P)
 need(until(lambda: all(call(p, ADA, D)[1].get("lost_changes") for p in P), 30), "no alarm")
@@ -34,8 +34,8 @@ if os.environ.get("JOIN"):
     start(more, P)
     P += more
 else:
-    said = cli(P[0], OPS, "accept-loss", D[6:])
+    said = cli(P[0], ADMIN, "accept-loss", D[6:])
     print(said.stdout, said.stderr)
     need(until(lambda: status(P[0]).get("safe"), 20), "not Safe")
-leak = until(lambda: [p["machine"] for p in P if "Secretly" in text(p, D, EVE)], 10)
+leak = until(lambda: [p["machine"] for p in P if "Secretly" in text_or_error(p, D, EVE)], 10)
 end(f"Eve reads the restricted document on {leak}" if leak else "")

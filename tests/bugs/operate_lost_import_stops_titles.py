@@ -7,16 +7,16 @@ CONTROL=1 damages a later change instead.
 
 import os
 
-from _operate import ADA, cli, cluster, edit, end, mint, need, ready, safe, start, status, stop, until
-from _peers import new, ok
-from _replica import flip
+from _cluster import ADA, cli, edit, ready, safe, servers, start, status, terminate
+from _faults import flip
+from _peers import end, need, new, ok, token, until
 
-P, BOB = cluster(), mint("bob")
+P, BOB = servers(), token("bob")
 ok(P[0], BOB, "/docs", {"title": "Lease", "text": "One two."})
 D, _ = new(P[0], ADA, "Original terms: pay in 30 days.", authors=["ada"])
 need(edit(P[0], ADA, D, "30", "sixty")[0] == 200, "no edit")
 safe(P[0], 3)
-stop(*P)
+terminate(*P)
 [flip(p, "sixty" if os.environ.get("CONTROL") else "Original terms") for p in P]
 start(P, P)
 ready(*P)

@@ -10,10 +10,10 @@ import shutil
 import signal
 import time
 
-from _operate import ADA, cluster, end, kill, need, ready, run, safe, start, stop, tell
-from _peers import call, new
+from _cluster import ADA, kill, ready, safe, servers, start, tell, terminate
+from _peers import call, end, need, new, run
 
-P = A, B, C = cluster()
+P = A, B, C = servers()
 new(A, ADA, "An older one.")
 safe(A, 3)
 time.sleep(3)
@@ -22,7 +22,7 @@ time.sleep(3)
 code, made = call(A, ADA, "/docs", {"title": "Terms", "text": "Pay in 30 days."})
 need(code == 201 and made["saved"], "not saved")
 kill(A)
-stop(B)
+terminate(B)
 tell(signal.SIGCONT, C)
 if os.environ.get("CONTROL"):
     shutil.rmtree(B["dir"])

@@ -8,10 +8,10 @@ import os
 import signal
 import time
 
-from _operate import ADA, cluster, end, kill, need, ready, run, safe, start, stop, tell, until
-from _peers import call, new
+from _cluster import ADA, kill, ready, safe, servers, start, tell, terminate
+from _peers import call, end, need, new, run, until
 
-P = A, B, C = cluster()
+P = A, B, C = servers()
 is_newest = bool(os.environ.get("NEWEST"))
 
 
@@ -44,7 +44,7 @@ page = call(C, ADA, "/docs?limit=200")[1]
 is_listed = made["id"] in [doc["id"] for doc in page["docs"]]
 is_logged = until(lambda: "is missing, with every change" in open(B["dir"] + ".log").read(), 2)
 print("whole:", page["whole"], "listed:", is_listed, "logged:", is_logged, "verify:", verified.stderr)
-stop(B)
+terminate(B)
 if page["whole"] and not is_listed:
     end("a whole list lacks a saved document")
 end("" if is_logged and verified.returncode == 1 else "the loss is not reported")

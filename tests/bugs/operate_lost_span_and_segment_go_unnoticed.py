@@ -3,10 +3,10 @@
 import glob
 import os
 
-from _operate import ADA, cluster, end, kill, run
-from _peers import new
+from _cluster import ADA, kill, servers
+from _peers import end, new, run
 
-PEER = cluster()[0]
+PEER = servers()[0]
 while not os.path.exists(PEER["dir"] + "/witness-0000000002"):
     new(PEER, ADA, os.urandom(50_000).hex())
 new(PEER, ADA, "The first in the second segment.")

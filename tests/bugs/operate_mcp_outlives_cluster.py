@@ -3,8 +3,9 @@
 import json
 import subprocess
 
-from _operate import end, health, listener, need, until
-from _peers import KIDS, TMP, R, up
+from _cluster import health
+from _network import listener
+from _peers import KIDS, TMP, R, end, need, until, up
 
 first = up()[0]
 cluster = KIDS[-1]

@@ -5,23 +5,23 @@ is partial, though it is whole, and `verify` calls the folder damaged. CONTROL=1
 import os
 import time
 
-from _operate import ADA, cluster, edit, end, need, run, safe, start, stop, text
-from _peers import TMP, new
+from _cluster import ADA, edit, safe, servers, start, terminate, text_or_error
+from _peers import TMP, end, need, new, run
 
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 edit(P[0], ADA, D, "30", "sixtyish")
 safe(P[0], 3)
-stop(P[0])
+terminate(P[0])
 with open(P[0]["dir"] + "/log-0000000001", "r+b") as log:
     log.seek(need(log.read().find(b"sixtyish") + 1, "the edit is not in the log") - 1)
     log.write(b"s" if os.environ.get("CONTROL") else b"r")
 for _ in range(2):
     start(P[:1], P)
     safe(P[0], 3)
-    need("sixtyish" in text(P[0], D), "not mended")
+    need("sixtyish" in text_or_error(P[0], D), "not mended")
     time.sleep(3)
-    stop(P[0])
+    terminate(P[0])
 done = [run("backup", "--dir", P[0]["dir"], TMP + "/backup"), run("verify", "--dir", P[0]["dir"])]
 [print(it.returncode, it.stdout, it.stderr) for it in done]
 end("backup and verify fail on a mended folder" if any(it.returncode for it in done) else "")

@@ -1,16 +1,16 @@
-"""Servers of e710879b and of this release form one cluster, whichever founds it, and a removal reaches each behind a backlog."""
+"""Servers of the last release and of this release form one cluster, whichever founds it, and a removal reaches each behind a backlog."""
 
-# needs: e710879b
+# needs: last
 
 import os
 
-from _operate import edit, end, init, kill, mint, need, ready, safe, server, start, text
-from _peers import R, call, new, ok
+from _cluster import edit, init, kill, ready, safe, server, start, text_or_error
+from _peers import LAST, R, call, end, need, new, ok, token
 
-OLD, wrong = os.environ["RETRACT_E710879B"], []
+OLD, wrong = LAST, []
 for n, binaries in (0, (R, OLD, R)), (10, (OLD, R, OLD)):
     key = init(f"key-{n}")
-    ops, ada, eve = mint("ops", "admin", key=key), mint("ada", key=key), mint("eve", key=key)
+    ops, ada, eve = token("ops", "admin", key=key), token("ada", key=key), token("eve", key=key)
     P = first, away, _ = [server(n + i, key=key) for i in (1, 2, 3)]
     for p, binary in zip(P, binaries, strict=True):
         start([p], P, binary=binary)
@@ -27,6 +27,6 @@ for n, binaries in (0, (R, OLD, R)), (10, (OLD, R, OLD)):
     wrong += ["Eve reads"] * (call(away, eve, doc)[0] == 200)
     safe(away, 3, ops)
     wrong += ["Eve is not out"] * (call(away, eve, doc)[0] != 403)
-    wrong += ["the texts differ"] * (text(away, doc, ada) != ok(first, ada, doc)["text"])
+    wrong += ["the texts differ"] * (text_or_error(away, doc, ada) != ok(first, ada, doc)["text"])
     kill(*P)
 end(", ".join(wrong))

@@ -4,8 +4,8 @@ The run's second edit is saved on two servers while the third is off. The one th
 restarts. The revert should wait or be refused meanwhile. In the control the first server keeps its disk.
 """
 
-from _known import cluster, give_up, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import call, give_up, new, ok, token, verdict, wait_for
 
 TEXT = "1. Fees. Pay within 30 days. Late payment bears no interest.\n\n2. Term. One year.\n"
 bot, rita = token("bot", "agent"), token("rita")
@@ -26,7 +26,9 @@ def is_halved(has_new_disk):
     c.wipe() if has_new_disk else c.stop()
     a.start()
     c.start()
-    need(lambda: text(a, doc) and text(c, doc), 20, "the document does not open")
+    # After the loss of a disk, a plain read waits for the server that is off.
+    read = doc + ("?stale=true" if has_new_disk else "")
+    wait_for(lambda: all(call(it, rita, read)[0] == 200 for it in (a, c)), 20, "the document does not open")
     code, reply = call(a, rita, doc + "/reverts", {"run": run, "clause": "1"})
     b.start()
     settle(peers)

@@ -4,8 +4,8 @@ An agent's edit is saved on two servers while the third is off. The one that too
 restarts. A sweep begins meanwhile, and is resumed once all is Safe. In the control the first server keeps its disk.
 """
 
-from _known import cluster, give_up, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import call, give_up, new, ok, token, verdict, wait_for
 
 bot, rita = token("bot", "agent"), token("rita")
 
@@ -21,8 +21,8 @@ def is_forgotten(has_new_disk):
     c.wipe() if has_new_disk else c.stop()
     a.start()
     c.start()
-    need(lambda: all(call(p, "", "/health")[1].get("ready") for p in (a, c)), 20, "two servers are not ready")
-    need(lambda: call(a, rita, "/docs")[1].get("unreachable") == [b.name], 20, "more than one server is silent")
+    wait_for(lambda: all(call(p, "", "/health")[1].get("ready") for p in (a, c)), 20, "two servers are not ready")
+    wait_for(lambda: call(a, rita, "/docs")[1].get("unreachable") == [b.name], 20, "more than one server is silent")
     sweep = ok(a, rita, "/sweeps", {"author": "bot"})
     print(f"  the sweep: complete {sweep['complete']}, unreachable {sweep['unreachable']}")
     b.start()

@@ -8,8 +8,8 @@ import os
 import shutil
 import time
 
-from _known import ADMIN, cluster, cut, give_up, heal, settle, status, text, until
-from _peers import new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle, status, text
+from _peers import give_up, new, ok, token, until, verdict
 
 P, ADA = cluster(5), token("ada")
 doc, _ = new(P[0], ADA, "Pay in 30 days.")

@@ -8,15 +8,15 @@ import os
 import shutil
 import time
 
-from _operate import ADA, cluster, edit, end, kill, need, ready, safe, server, start, status, stop, until
-from _peers import call, new
+from _cluster import ADA, edit, kill, ready, safe, server, servers, start, status, terminate
+from _peers import call, end, need, new, until
 
 MODE = os.environ.get("MODE", "disk")
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.\n")
 need(edit(P[0], ADA, D, "30", "ninetynine")[0] == 200 and edit(P[0], ADA, D, "Pay", "Settle")[0] == 200, "not saved")
 safe(P[0], 3)
-stop(*P)
+terminate(*P)
 for p in P:
     with open(glob.glob(p["dir"] + "/log-*1")[0], "r+b") as log:
         log.seek(log.read().index(b"ninetynine"))

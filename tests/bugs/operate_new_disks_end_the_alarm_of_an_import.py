@@ -3,14 +3,14 @@
 import glob
 import shutil
 
-from _operate import ADA, cluster, end, need, ready, safe, start, status, stop, until
-from _peers import new
+from _cluster import ADA, ready, safe, servers, start, status, terminate
+from _peers import end, need, new, until
 
-P = cluster()
+P = servers()
 new(P[0], ADA, "Pay ninetynine.\n")
 new(P[0], ADA, "Other.\n")
 safe(P[0], 3)
-stop(*P)
+terminate(*P)
 for p in P:
     with open(glob.glob(p["dir"] + "/log-*1")[0], "r+b") as log:
         log.seek(log.read().index(b"ninetynine"))
@@ -18,7 +18,7 @@ for p in P:
 start(P, P)
 need(until(lambda: any(doc["lost_changes"] for doc in status(P[0]).get("at_risk", [])), 60), "no alarm")
 for p in P:
-    stop(p)
+    terminate(p)
     shutil.rmtree(p["dir"])
     start([p], P)
     ready(p)

@@ -3,8 +3,8 @@
 import shutil
 import time
 
-from _operate import ADA, edit, end, init, mint, need, ready, safe, server, start, stop, until
-from _peers import FOUNDED, call, new
+from _cluster import ADA, FOUNDED, edit, init, ready, safe, server, start, terminate
+from _peers import call, end, need, new, token, until
 
 P = [server(i) for i in (1, 2, 3)]
 start(P[:1], [])
@@ -12,11 +12,11 @@ start(P[1:], P[:1])
 ready(*P)
 safe(P[0], 3)
 D, _ = new(P[0], ADA, "Pay in 30 days.")
-need(edit(P[0], mint("bot", "agent"), D, "30", "999")[0] == 200, "no edit")
-stop(*P)
+need(edit(P[0], token("bot", "agent"), D, "30", "999")[0] == 200, "no edit")
+terminate(*P)
 key = init("new-key")
 FOUNDED.add(key)
-admin, P[0]["key"] = mint("ops", "admin", key=key), key
+admin, P[0]["key"] = token("ops", "admin", key=key), key
 shutil.rmtree(P[0]["dir"])
 start(P[:1], [])
 need(until(lambda: call(P[0], "", "/health")[0] in (200, 503), 20), "no start")

@@ -5,10 +5,10 @@ nothing, or the cluster must not then say Safe and 404. With `CONTROL=1` the sec
 import os
 import signal
 
-from _operate import ADA, OPS, cluster, end, health, kill, server, start, status, tell, until
-from _peers import call, new
+from _cluster import ADA, ADMIN, health, kill, server, servers, start, status, tell
+from _peers import call, end, new, until
 
-P, X, Y = cluster(), server(4), server(5)
+P, X, Y = servers(), server(4), server(5)
 new(P[0], ADA, "An old document.")
 tell(signal.SIGSTOP, *P)
 start([X], P)
@@ -18,7 +18,7 @@ code, made = call(X, ADA, "/docs", {"title": "t", "text": "Pay in 30 days.", "wa
 kill(X, Y)
 tell(signal.SIGCONT, *P)
 is_safe = until(lambda: status(P[0]).get("safe"), 20)
-listed = call(P[0], OPS, "/docs")[1]
+listed = call(P[0], ADMIN, "/docs")[1]
 read = made.get("saved") and call(P[0], ADA, "/docs/" + made["id"])[0]
 print(
     f"create: {code}, saved: {made.get('saved')}; the cluster: safe {is_safe}, list whole {listed.get('whole')}, read {read}"

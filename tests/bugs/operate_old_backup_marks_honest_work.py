@@ -8,9 +8,8 @@ one at a time. The third is replaced and seeded from a backup that is older than
 
 import time
 
-from _known import ADMIN, cluster, give_up, settle, until
-from _operate import run
-from _peers import new, ok, token, verdict
+from _cluster import ADMIN, cluster, settle
+from _peers import give_up, new, ok, run, token, until, verdict
 
 rita = token("rita")
 

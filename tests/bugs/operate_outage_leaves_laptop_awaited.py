@@ -7,10 +7,10 @@ laptop was awaited, so `status` was not Safe until it was opened again. One that
 
 import time
 
-from _operate import OPS, cli, cluster, edit, end, kill, laptop, need, ready, safe, start, status, stop, until
-from _peers import new, ok
+from _cluster import ADMIN, cli, edit, kill, laptop, ready, safe, servers, start, status, terminate
+from _peers import end, need, new, ok, until
 
-P = cluster()
+P = servers()
 L, lee = laptop(9, "lee")
 start([L], P)
 ready(L)
@@ -31,12 +31,12 @@ need(until(has_met_all, 30), "the laptop does not reach every server")
 kill(P[0])
 need(until(lambda: edit(L, lee, D, "Pay", "Do pay")[0] == 200, 30), "the laptop takes no edit")
 time.sleep(30)
-stop(L)
+terminate(L)
 time.sleep(10)
 start(P[:1], P)
 ready(P[0])
 if not until(lambda: status(P[1]).get("safe"), 30):
-    end("status is not Safe: " + cli(P[1], OPS, "status").stdout)
+    end("status is not Safe: " + cli(P[1], ADMIN, "status").stdout)
 
 start([L], P)
 ready(L)
@@ -46,8 +46,8 @@ kill(P[0], L)
 start(P[:1], P)
 ready(P[0])
 need(until(is_awaited, 30), "the laptop is not awaited")
-advice = cli(P[1], OPS, "status").stdout
+advice = cli(P[1], ADMIN, "status").stdout
 print(advice)
 start([L], P)
-is_safe = until(lambda: not cli(P[1], OPS, "status", "--wait", "30").returncode, 30)
+is_safe = until(lambda: not cli(P[1], ADMIN, "status", "--wait", "30").returncode, 30)
 end("" if is_safe and "Bring it online" in advice and "--accept-loss" in advice else "the wait does not end as advised")

@@ -6,13 +6,13 @@ import resource
 import socket
 import time
 
-from _operate import ADA, cluster, end, need, text
-from _peers import new
+from _cluster import ADA, servers, text_or_error
+from _peers import end, need, new
 
-P = cluster()
+P = servers()
 p = P[0]
 D, _ = new(p, ADA, "Pay in 30 days.")
-memory = lambda: int(open(f"/proc/{p['proc'].pid}/statm").read().split()[1]) * resource.getpagesize() >> 20
+memory = lambda: int(open(f"/proc/{p.pid}/statm").read().split()[1]) * resource.getpagesize() >> 20
 
 
 def send(pings):
@@ -36,7 +36,9 @@ plain = memory() - before
 held += [send(1) for _ in range(20)]
 time.sleep(0.5)
 grown = memory() - before
-print(f"20 sockets without pings: {plain} MiB more. 20 with pings: {grown} MiB more. Read: {(read := text(p, D))!r}")
+print(
+    f"20 sockets without pings: {plain} MiB more. 20 with pings: {grown} MiB more. Read: {(read := text_or_error(p, D))!r}"
+)
 end(
     "sockets without a token took that memory"
     if grown > 100

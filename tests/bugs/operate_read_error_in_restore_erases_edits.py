@@ -2,17 +2,18 @@
 
 # needs: cc
 
-from _operate import ADA, cluster, edit, end, need, preload, ready, run, safe, server, start, stop, text
-from _peers import TMP, new
+from _cluster import ADA, edit, ready, safe, server, servers, start, terminate, text_or_error
+from _faults import preload
+from _peers import TMP, end, need, new, run
 
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 safe(P[0], 3)
 run("backup", "--dir", P[0]["dir"], TMP + "/older")
 need(edit(P[0], ADA, D, "30", "45")[0] == 200, "not saved")
 safe(P[0], 3)
 run("backup", "--dir", P[1]["dir"], TMP + "/newer")
-stop(*P)
+terminate(*P)
 Q = [server(i) for i in (4, 5, 6)]
 need(run("restore", "--dir", Q[0]["dir"], TMP + "/newer").returncode == 0, "no restore")
 env = preload(
@@ -25,5 +26,5 @@ run("found", "--dir", Q[0]["dir"])
 start(Q, Q)
 ready(*Q)
 safe(Q[0], 3)
-print(read := text(Q[0], D))
+print(read := text_or_error(Q[0], D))
 end("" if read == "Pay in 45 days." else "the restore took a saved edit away")

@@ -7,12 +7,12 @@ backups is one of the first two to start.
 
 # needs: time
 
-from _operate import TMP, cli, cluster, edit, end, init, kill, mint, need, ready, run, safe, server, start, text, until
-from _peers import call, new
+from _cluster import cli, edit, init, kill, ready, safe, server, servers, start, text_or_error
+from _peers import TMP, call, end, need, new, run, token, until
 
-old = cluster()
-doc, _ = new(old[0], mint("ada"), "Liability is capped.")
-need(edit(old[0], mint("bot", "agent"), doc, "capped", "unlimited")[1].get("saved"), "the edit is not saved")
+old = servers()
+doc, _ = new(old[0], token("ada"), "Liability is capped.")
+need(edit(old[0], token("bot", "agent"), doc, "capped", "unlimited")[1].get("saved"), "the edit is not saved")
 safe(old[0], 3)
 backups = [f"{TMP}/{p['machine']}.backup" for p in old]
 for p, file in zip(old, backups, strict=True):
@@ -22,7 +22,7 @@ kill(*old)
 
 def wrong_answers(n, is_late):
     key = init(f"key-{n}")
-    ada, ops = mint("ada", key=key), mint("ops", "admin", key=key)
+    ada, ops = token("ada", key=key), token("ops", "admin", key=key)
     P = a, b, c = [server(n + i, key=key) for i in (1, 2, 3)]
     need(run("restore", "--dir", (c if is_late else b)["dir"], *backups).returncode == 0, "no restore")
     start([a, b], P)
@@ -35,7 +35,7 @@ def wrong_answers(n, is_late):
     start([c], P)
     safe(a, 3, ops)
     resumed = call(a, ada, f"/sweeps/{sweep.get('sweep')}/resume", {})[1]
-    after = text(a, doc, ops)
+    after = text_or_error(a, doc, ops)
     print(f"  {said}\n  read {read}, list {listed.get('whole')} of {len(listed.get('docs', []))}")
     print(f"  sweep complete: {sweep.get('complete')}, its resume: {resumed.get('complete')}, then {after!r}")
     kill(*P)

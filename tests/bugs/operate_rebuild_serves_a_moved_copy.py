@@ -8,17 +8,17 @@ homes of the document any more. In the control, every peer is up before anyone r
 
 import time
 
-from _operate import ADA, OPS, TMP, cluster, end, init, kill, mint, need, ready, run, safe, server, start, status, until
-from _peers import call, new, ok
+from _cluster import ADA, ADMIN, init, kill, ready, safe, server, servers, start, status
+from _peers import TMP, call, end, need, new, ok, run, token, until
 
-old = cluster()
+old = servers()
 docs = [new(old[0], ADA, "We would settle for 90.")[0] for _ in range(12)]
 safe(old[0], 3)
 old += [server(4), server(5)]
 start(old[3:], old[:3])
 safe(old[0], 5)
 need(until(lambda: sum(p["documents"] for p in status(old[0])["peers"]) == 36, 30), "the documents did not move")
-homes = lambda doc: {it["machine"] for it in ok(old[0], OPS, doc)["replicas"]}
+homes = lambda doc: {it["machine"] for it in ok(old[0], ADMIN, doc)["replicas"]}
 doc = need(next((it for it in docs if homes(it) != {"m1", "m2", "m3"}), None), "no document has moved")
 need(ok(old[0], ADA, doc + "/share", {"authors": ["ada"]})["saved"], "the restriction is not saved")
 safe(old[0], 5)
@@ -30,7 +30,7 @@ kill(*old)
 
 def leaks(n, started):
     key = init(f"key-{n}")
-    eve, ops = mint("eve", key=key), mint("ops", "admin", key=key)
+    eve, ops = token("eve", key=key), token("ops", "admin", key=key)
     P = [server(n + i, key=key) for i in range(5)]
     for i, p in enumerate(P):
         need(run("restore", "--dir", p["dir"], f"{TMP}/{i}.backup").returncode == 0, "no restore")

@@ -9,34 +9,16 @@ The control has no such change after the backup.
 
 import shutil
 
-from _operate import (
-    cli,
-    cluster,
-    edit,
-    end,
-    init,
-    kill,
-    laptop,
-    mint,
-    need,
-    ready,
-    run,
-    safe,
-    server,
-    start,
-    stop,
-    text,
-    until,
-)
-from _peers import new
+from _cluster import cli, edit, init, kill, laptop, ready, safe, server, servers, start, terminate, text_or_error
+from _peers import end, need, new, run, token, until
 
 WANTED = "Pay in 45 days, by fax."
 
 
 def story(name, n):
     key = init(f"key-{n}")
-    admin = mint("ops", "admin", key=key)
-    P = cluster((n + 1, n + 2, n + 3), key, admin)
+    admin = token("ops", "admin", key=key)
+    P = servers((n + 1, n + 2, n + 3), key, admin)
     L, lee = laptop(n + 9, "lee", key)
     start([L], P)
     ready(L)
@@ -60,23 +42,23 @@ def story(name, n):
         ready(P[2])
         safe(P[0], 3, admin)
     need(edit(P[0], lee, D, "post", "courier")[0] == 200, "no edit on a server")
-    need(until(lambda: "courier" in text(L, D, lee), 10), "the laptop does not follow")
+    need(until(lambda: "courier" in text_or_error(L, D, lee), 10), "the laptop does not follow")
     need(edit(L, lee, D, "courier", "fax")[0] == 200, "no saved edit on the laptop")
     kill(*P)
     need(edit(L, lee, D, "30", "45", wait_ms=100)[0] == 202, "no offline edit")
-    stop(L)
+    terminate(L)
 
     key = init(f"new-key-{n}")
-    admin = mint("ops", "admin", key=key)
+    admin = token("ops", "admin", key=key)
     renewed, lee = laptop(n + 9, "lee", key)
     L["key"] = renewed["key"]
     Q = [server(n + i, key=key) for i in (4, 5, 6)]
     need(run("restore", "--dir", Q[0]["dir"], *files).returncode == 0, "no restore")
     start([*Q, L], Q)
     ready(*Q, L)
-    need(text(L, D, lee, "?stale=true") == WANTED, "the laptop lacks its own edits")
-    arrived = until(lambda: text(Q[0], D, admin) == WANTED, 30)
-    print(f"{name}: the servers have {text(Q[0], D, admin)!r}")
+    need(text_or_error(L, D, lee, "?stale=true") == WANTED, "the laptop lacks its own edits")
+    arrived = until(lambda: text_or_error(Q[0], D, admin) == WANTED, 30)
+    print(f"{name}: the servers have {text_or_error(Q[0], D, admin)!r}")
     print("  the owner's next edit:", edit(L, lee, D, "Pay", "Settle", "?stale=true")[0])
     print(" ", cli(Q[0], admin, "status").stdout.splitlines()[0])
     kill(*Q, L)

@@ -9,43 +9,26 @@ In the control, the machine joins again on another address.
 import shutil
 import time
 
-from _operate import (
-    cli,
-    cluster,
-    edit,
-    end,
-    init,
-    kill,
-    laptop,
-    mint,
-    need,
-    ready,
-    safe,
-    server,
-    start,
-    status,
-    stop,
-    until,
-)
-from _peers import call, new
+from _cluster import cli, edit, init, kill, laptop, ready, safe, server, servers, start, status, terminate
+from _peers import call, end, need, new, token, until
 
 
 def story(has_same_address, n):
     key = init(f"key-{n}")
-    admin = mint("ops", "admin", key=key)
-    P = cluster(range(n + 1, n + 5), key, admin)
+    admin = token("ops", "admin", key=key)
+    P = servers(range(n + 1, n + 5), key, admin)
     L, lee = laptop(n + 9, "lee", key)
     start([L], P)
     ready(L)
     D, _ = new(P[0], lee, "Pay in 30 days.")
-    need(edit(P[0], mint("bot", "agent", key=key), D, "30", "60")[0] == 200, "no edit")
+    need(edit(P[0], token("bot", "agent", key=key), D, "30", "60")[0] == 200, "no edit")
     need(cli(L, lee, "pin", D[6:]).returncode == 0, "no pin")
     safe(P[0], 4, admin)
-    stop(L)
+    terminate(L)
     time.sleep(15)
     drained = cli(P[0], admin, "drain", P[3]["machine"])
     need(drained.returncode == 0 and "given up" not in drained.stderr, "no plain drain")
-    stop(P[3])
+    terminate(P[3])
     safe(P[0], 3, admin)
 
     shutil.rmtree(P[3]["dir"])

@@ -6,13 +6,13 @@ every holder stood still for a time that grew with N cubed, and again at each lo
 
 import time
 
-from _operate import ADA, OPS, cluster, end, mint, need, ready, safe, start, stop, until
-from _peers import call, new, ok
-from _service import Watch
+from _cluster import ADA, ADMIN, ready, safe, servers, start, terminate
+from _peers import call, end, need, new, ok, token, until
+from _probes import Watch
 
 N = 2000
-P, OLD = cluster(), mint("bot", "agent")
-NEW = mint("bot", "agent")
+P, OLD = servers(), token("bot", "agent")
+NEW = token("bot", "agent")
 D, base = new(P[0], ADA, "word " * (N + 1))
 run, began = ok(P[0], OLD, D + "/runs", {"label": "Cite check"})["run"], time.time()
 for i in range(N):
@@ -25,15 +25,15 @@ safe(P[0], 3)
 
 def most_work(act):
     """The most processor time for which the first server's loop answered nobody."""
-    with Watch({"pid": P[0]["proc"].pid, **P[0]}) as watch:
+    with Watch({"pid": P[0].process.pid, **P[0]}) as watch:
         act()
         need(until(lambda: call(P[0], ADA, D + "?brief=true", timeout=120)[0] == 200, 120), "no read")
         time.sleep(3)
     return watch.work
 
 
-work = [most_work(lambda: call(P[0], OPS, "/tokens/revoke", {"token": mint("somebody else")}, timeout=120))]
-stop(*P)
+work = [most_work(lambda: call(P[0], ADMIN, "/tokens/revoke", {"token": token("somebody else")}, timeout=120))]
+terminate(*P)
 start(P, P)
 ready(P[0])
 work.append(most_work(lambda: None))

@@ -9,8 +9,8 @@ In the control, that server is not restarted before it meets the others.
 import signal
 import time
 
-from _known import ADMIN, cluster, cut, give_up, heal, settle, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle
+from _peers import call, give_up, new, ok, token, until, verdict
 
 rita = token("rita")
 

@@ -3,16 +3,16 @@
 import re
 import time
 
-from _operate import ADA, cluster, end, need, run, safe, stop
-from _peers import TMP, new
+from _cluster import ADA, safe, servers, terminate
+from _peers import TMP, end, need, new, run
 
-P = cluster((1, 2, 3, 4, 5, 6))
+P = servers((1, 2, 3, 4, 5, 6))
 [new(P[5], ADA, f"Pay in {n} days.") for n in range(30)]
 safe(P[0], 6)
 time.sleep(3)
 for p in P:
     need(run("backup", "--dir", p["dir"], p["dir"] + ".backup").returncode == 0, "no backup")
-stop(*P)
+terminate(*P)
 B = [open(p["dir"] + ".backup", "rb").read() for p in P]
 
 

@@ -1,16 +1,16 @@
 """`restore` gives no warning of an alarm of lost edits that comes with a backup."""
 
-from _operate import ADA, cluster, edit, end, need, ready, run, safe, server, start, stop, until
-from _peers import TMP, call, new
-from _replica import flip
+from _cluster import ADA, edit, ready, safe, server, servers, start, terminate
+from _faults import flip
+from _peers import TMP, call, end, need, new, run, until
 
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 safe(P[0], 3)
-stop(*P[1:])
+terminate(*P[1:])
 need(until(lambda: edit(P[0], ADA, D, "30", "ninetynine", "?stale=true", wait_ms=10)[0] == 202, 60), "no edit")
 need(until(lambda: edit(P[0], ADA, D, "Pay", "Settle", "?stale=true", wait_ms=10)[0] == 202, 60), "no edit")
-stop(P[0])
+terminate(P[0])
 flip(P[0], "ninetynine")
 start(P, P)
 ready(*P)
@@ -29,7 +29,7 @@ def restored_with_alarm():
     start([rebuilt], [])
     ready(rebuilt)
     is_alarmed = until(lambda: has_alarm(rebuilt), 5)
-    stop(rebuilt)
+    terminate(rebuilt)
     return is_alarmed and said
 
 

@@ -2,8 +2,7 @@
 
 import re
 
-from _operate import end, need, run
-from _peers import TMP
+from _peers import TMP, end, need, run
 from _staggered import NEW, N, back_up, old
 
 

@@ -7,16 +7,17 @@
 import re
 import time
 
-from _operate import ADA, cluster, end, need, preload, run, safe, stop
-from _peers import TMP, new
+from _cluster import ADA, safe, servers, terminate
+from _faults import preload
+from _peers import TMP, end, need, new, run
 
-P = cluster((1, 2, 3, 4, 5, 6))
+P = servers((1, 2, 3, 4, 5, 6))
 [new(P[5], ADA, f"Pay in {n} days.") for n in range(30)]
 safe(P[0], 6)
 time.sleep(3)
 files = [p["dir"] + ".backup" for p in P]
 [need(run("backup", "--dir", p["dir"], f).returncode == 0, "no backup") for p, f in zip(P, files, strict=False)]
-stop(*P)
+terminate(*P)
 count = lambda folder: int(re.search(r"\d+", run("verify", "--dir", folder).stdout or "0")[0])
 need(
     run("restore", "--dir", TMP + "/good", *files).returncode == 0 and count(TMP + "/good") == 30,

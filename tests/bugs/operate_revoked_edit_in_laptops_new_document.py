@@ -8,8 +8,8 @@ import signal
 import subprocess
 import time
 
-from _known import ADMIN, Peer, cluster, cut, give_up, heal, need, settle, text, until
-from _peers import R, new, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster, cut, heal, settle, text
+from _peers import R, give_up, new, ok, token, until, verdict, wait_for
 
 TEXT = "Liability is capped.\n\nPay in 30 days.\n"
 a, *_ = peers = cluster(3)
@@ -19,7 +19,7 @@ laptop.join = peers
 laptop.start()
 pinned, _ = new(a, rita, TEXT)
 pin = [R, "pin", pinned[6:], "--url", laptop["url"], "--token", laptop.token]
-need(lambda: subprocess.run(pin, check=False, capture_output=True).returncode == 0, 20, "no pin")
+wait_for(lambda: subprocess.run(pin, check=False, capture_output=True).returncode == 0, 20, "no pin")
 settle(peers)
 laptop.stop(signal.SIGTERM)
 cut([laptop], peers)
@@ -33,7 +33,7 @@ def write(find, replace):
 
 
 def is_marked(doc):
-    need(lambda: all("unlimited" in (text(p, doc) or "") for p in peers), 30, "the edits did not arrive")
+    wait_for(lambda: all("unlimited" in (text(p, doc) or "") for p in peers), 30, "the edits did not arrive")
     marks = lambda: [(it["why"], it["text"]) for p in peers for it in ok(p, rita, doc + "/places")["check"]]
     found = until(lambda: any(why == "unauthorized" and "unlimited" in words for why, words in marks()), 8)
     print("pinned:" if doc == pinned else "made offline:", repr(text(a, doc)), set(marks()))

@@ -1,42 +1,39 @@
-"""ab9a881 starts on an upgraded folder, and erases saved edits, restrictions and all revocations. Needs $RETRACT_OLD, a
-binary of ab9a881.
-"""
+"""The last release starts on a folder of a later format level, and erases saved edits, restrictions and all revocations."""
 
-# needs: old
+# needs: last
 
-import os
 import time
 
-from _operate import ADA, OPS, edit, end, mint, need, ready, safe, server, start, status, stop, text, until
-from _peers import call, new, ok
+from _cluster import ADA, ADMIN, edit, ready, safe, server, start, status, terminate, text_or_error
+from _peers import LAST, call, end, need, new, ok, token, until
 
-OLD = need(os.environ.get("RETRACT_OLD"), "set RETRACT_OLD")
-EVE, MAL = mint("eve"), mint("mal")
+EVE, MAL = token("eve"), token("mal")
 P = [server(i) for i in (1, 2, 3)]
-start(P, P, binary=OLD)
+start(P, P, binary=LAST)
 ready(*P)
 D, _ = new(P[0], ADA, "Pay in 30 days.")
-ok(P[0], OPS, "/tokens/revoke", {"token": MAL})
+ok(P[0], ADMIN, "/tokens/revoke", {"token": MAL})
 time.sleep(1)
-stop(*P)
+terminate(*P)
 start(P, P)
 ready(*P)
 safe(P[0], 3)
+need(until(lambda: all(status(p).get("level") == 2 for p in P), 30), "the level does not rise")
 need(
     edit(P[0], ADA, D, "30", "45")[0] == 200 and call(P[0], ADA, D + "/share", {"authors": ["ada"]})[0] == 200,
     "not saved",
 )
 safe(P[0], 3)
-look = lambda: (text(P[0], D), call(P[0], EVE, D)[0], call(P[0], MAL, "/me")[0])
+look = lambda: (text_or_error(P[0], D), call(P[0], EVE, D)[0], call(P[0], MAL, "/me")[0])
 before = look()
 need(before == ("Pay in 45 days.", 403, 401), before)
-stop(*P)
+terminate(*P)
 # The old release may refuse to start, or fail in any other way, as long as it changes nothing.
-start(P, P, binary=OLD)
+start(P, P, binary=LAST)
 time.sleep(3)
-text(P[0], D)
+text_or_error(P[0], D)
 time.sleep(2)
-stop(*P)
+terminate(*P)
 start(P, P)
 ready(*P)
 is_safe = until(lambda: status(P[0]).get("safe"), 10)

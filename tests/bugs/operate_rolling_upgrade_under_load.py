@@ -1,10 +1,10 @@
-"""A cluster of release e710879b is upgraded a machine at a time under load, and a text changes or a saved write is lost or doubled.
+"""A cluster of the last release is upgraded a machine at a time under load, and a text changes or a saved write is lost or doubled.
 
 Each clerk has a text or Word document of their own, and knows what it must say after every edit, revert, undo, restore,
 sweep, comment and Word reply. Others race in shared documents, where one version must have one text on both releases.
 SEED and STEPS set the choices, and the steps that each makes in each of the four stages.
 """
-# needs: time, e710879b
+# needs: time, last
 
 import base64
 import collections
@@ -17,13 +17,13 @@ import time
 import traceback
 import zipfile
 
-from _operate import ADA, OPS, cluster, end, mint, need, ready, run, safe, start, stop, text, until
-from _peers import call, ok
+from _cluster import ADA, ADMIN, ready, safe, servers, start, terminate, text_or_error
+from _peers import LAST, call, end, need, ok, run, token, until
 from _upgrade import packed, word_file
 
 SEED, STEPS = int(os.environ.get("SEED", "1")), int(os.environ.get("STEPS", "12"))
 LINES = [f"{n}. Fee {n}. The buyer shall not pay more than sum{n}x0 within {n}5 days of notice." for n in range(1, 7)]
-P = cluster(binary=os.environ["RETRACT_E710879B"])
+P = servers(binary=LAST)
 wrong, seen, done, over = [], {}, collections.Counter(), threading.Event()
 
 
@@ -41,7 +41,7 @@ class Worker(threading.Thread):
     def __init__(self, name, doc, version):
         super().__init__(name=name, daemon=True)
         self.doc, self.version, self.steps, self.dice = doc, version, 0, random.Random(f"{SEED}{name}")
-        self.person, self.agent = mint(name), mint(name + "-bot", "agent")
+        self.person, self.agent = token(name), token(name + "-bot", "agent")
 
     def run(self):
         try:
@@ -119,7 +119,7 @@ class Clerk(Worker):
             self.write(kind, "/edits", {"edits": [{"restore": version}], "base": self.version}, then)
         else:
             author = f"{self.name}-bot{self.steps}"
-            self.write("edit", "/edits", edit, after, mint(author, "agent"))
+            self.write("edit", "/edits", edit, after, token(author, "agent"))
             self.must("/sweeps", {"author": author})
             until(lambda: self.read() == before, 5)
             self.expect(kind, before)
@@ -167,7 +167,7 @@ def work():
 
 def reread(peer):
     for (doc, version), then in list(seen.items()):
-        if (now := text(peer, doc, query=f"?at={version}&after={version}")) != then:
+        if (now := text_or_error(peer, doc, query=f"?at={version}&after={version}")) != then:
             wrong.append(f"{peer['machine']} reads {doc} at {version} as {now!r}, and it was {then!r}")
             return
 
@@ -178,7 +178,7 @@ workers = clerks + [Racer(f"racer{n}", *shared[n % 2]) for n in range(4)]
 work()
 for peer in P:
     reread(peer)
-    stop(peer)
+    terminate(peer)
     start([peer], P)
     ready(peer)
     safe(peer, 3)
@@ -188,13 +188,13 @@ over.set()
 safe(P[0], 3)
 for doc in {it.doc for it in workers}:
     for route, field in ("", "text"), ("/runs", "runs"), ("/reverts", "reverts"), ("/comments", "comments"):
-        if not until(lambda: len({str(ok(peer, OPS, doc + route)[field]) for peer in P}) == 1, 10):
+        if not until(lambda: len({str(ok(peer, ADMIN, doc + route)[field]) for peer in P}) == 1, 10):
             wrong.append(f"the peers differ in the {field} of {doc}")
 for peer in P:
     reread(peer)
     for it in clerks:
-        comments = sorted(thread["text"] for thread in ok(peer, OPS, it.doc + "/comments")["comments"])
-        if (text(peer, it.doc), comments) != (it.text, sorted(it.comments)):
+        comments = sorted(thread["text"] for thread in ok(peer, ADMIN, it.doc + "/comments")["comments"])
+        if (text_or_error(peer, it.doc), comments) != (it.text, sorted(it.comments)):
             wrong.append(f"{peer['machine']} has another text or other comments than {it.name} saved")
     if (verified := run("verify", "--dir", peer["dir"])).returncode:
         wrong.append(f"verify fails on {peer['machine']}: {verified.stdout}{verified.stderr}")

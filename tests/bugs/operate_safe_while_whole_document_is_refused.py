@@ -9,29 +9,25 @@ import collections
 import os
 import time
 
-from _operate import (
+from _cluster import (
     ADA,
-    OPS,
+    ADMIN,
     cli,
-    cluster,
     edit,
-    end,
     init,
     kill,
     laptop,
-    mint,
-    need,
     ready,
-    run,
     safe,
     server,
+    servers,
     start,
     status,
-    text,
+    text_or_error,
 )
-from _peers import TMP, new
+from _peers import TMP, end, need, new, run, token
 
-P = cluster()
+P = servers()
 L, LEE = laptop(9, "lee")
 start([L], P)
 ready(L)
@@ -39,7 +35,7 @@ new(P[0], ADA, "An older document.")
 backup = lambda: need(run("backup", "--dir", P[0]["dir"], TMP + "/backup").returncode == 0, "no backup")
 os.environ.get("CONTROL") or backup()
 D, _ = new(P[0], ADA, "Pay in 30 days, by post.")
-safe(P[0], 3, OPS)
+safe(P[0], 3, ADMIN)
 os.environ.get("CONTROL") and backup()
 need(edit(P[0], ADA, D, "30", "60")[0] == 200, "no edit")
 need(cli(L, LEE, "pin", D[6:]).returncode == 0, "no pin")
@@ -47,7 +43,7 @@ need(edit(L, LEE, D, "post", "fax")[0] == 200, "no edit on the laptop")
 kill(*P, L)
 
 key = init("new-key")
-admin = mint("ops", "admin", key=key)
+admin = token("ops", "admin", key=key)
 renewed, LEE = laptop(9, "lee", key=key)
 L["key"] = renewed["key"]
 Q = [server(i, key=key) for i in (11, 12, 13)]
@@ -62,7 +58,7 @@ for _ in range(60):
     verdicts[f"safe {it['safe']}, refused {sum(q['refused'] for q in it['peers'])}"] += 1
     time.sleep(0.5)
 print(dict(verdicts), cli(Q[0], admin, "status").stdout, sep="\n")
-on_server, on_laptop = text(Q[0], D, admin), text(L, D, LEE, "?stale=true")
+on_server, on_laptop = text_or_error(Q[0], D, admin), text_or_error(L, D, LEE, "?stale=true")
 print("server:", on_server, "\nlaptop:", on_laptop)
 end(
     "Safe, while the laptop's edits are refused"

@@ -4,10 +4,11 @@
 
 import socket
 
-from _operate import ADA, cluster, end, health, preload, ready, server, start, until
-from _peers import NET, new
+from _cluster import ADA, health, ready, server, servers, start
+from _faults import preload
+from _peers import NET, end, new, until
 
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 # A port whose queue is full drops new connections in silence, as a dead machine or a firewall does.
 silent = socket.create_server((NET + "50", 17300), backlog=0)

@@ -9,8 +9,8 @@ import os
 import ssl
 import subprocess
 
-from _operate import OPS, cli, end, need, server, start, until
-from _peers import NET, TMP
+from _cluster import ADMIN, cli, server, start
+from _peers import NET, TMP, end, need, until
 
 P = [server(i, url=f"https://{NET}{i}:17301") for i in (1, 2, 3)]
 cert, key = TMP + "/cert.pem", TMP + "/cert.key"
@@ -51,6 +51,6 @@ def is_ready():
 
 
 need(until(is_ready, 20), "the peer is not ready")
-result = cli(P[0], OPS, "status")
+result = cli(P[0], ADMIN, "status")
 print("retract status:", result.returncode, (result.stdout + result.stderr).split("\n")[0])
 end("" if result.returncode in (0, 3) else "the command cannot reach the cluster")

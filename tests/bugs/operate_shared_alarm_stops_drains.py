@@ -8,18 +8,18 @@ CONTROL=1 leaves the damage out.
 import os
 import subprocess
 
-from _operate import ADA, OPS, cli, cluster, edit, end, need, ready, run, safe, server, start, status, stop, until
-from _peers import new
-from _replica import flip
+from _cluster import ADA, ADMIN, cli, edit, ready, safe, server, servers, start, status, terminate
+from _faults import flip
+from _peers import end, need, new, run, until
 
 CONTROL = os.environ.get("CONTROL")
-P = cluster()
+P = servers()
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 safe(P[0], 3)
-stop(*P[1:])
+terminate(*P[1:])
 for find, replace in ("30", "ninetynine"), ("Pay", "Settle"):
     need(until(lambda: edit(P[0], ADA, D, find, replace, "?stale=true", wait_ms=10)[0] == 202, 60), "no edit")
-stop(P[0])
+terminate(P[0])
 CONTROL or flip(P[0], "ninetynine")
 start(P, P)
 ready(*P)
@@ -33,7 +33,7 @@ wrong = []
 if run("backup", "--dir", P[1]["dir"], P[1]["dir"] + ".backup").returncode:
     wrong.append("the backup of the healthy m2 fails")
 try:
-    print(cli(P[2], OPS, "drain", "m2", timeout=30).stdout)
+    print(cli(P[2], ADMIN, "drain", "m2", timeout=30).stdout)
 except subprocess.TimeoutExpired as late:
     wrong.append(f"the drain of the healthy m2 does not end: {late.stdout} {late.stderr}")
 end("; ".join(wrong))

@@ -1,6 +1,6 @@
 """Backups of every peer, made in turn while machines are replaced, together lack saved documents."""
 
-from _operate import end
+from _peers import end
 from _staggered import early, old, restore
 
 lacking, said = restore("staggered", early + old)

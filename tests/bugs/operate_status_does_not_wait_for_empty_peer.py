@@ -2,10 +2,11 @@
 
 import time
 
-from _operate import OPS, cli, cluster, end, stop
+from _cluster import ADMIN, cli, servers, terminate
+from _peers import end
 
-P = cluster()
-stop(P[2])
+P = servers()
+terminate(P[2])
 began = time.monotonic()
-done = cli(P[0], OPS, "status", "--wait", "6")
+done = cli(P[0], ADMIN, "status", "--wait", "6")
 end("" if time.monotonic() - began >= 6 and done.returncode == 3 else "it gave up at once")

@@ -1,6 +1,7 @@
 """`status` on a laptop says "Needs attention: ." if the trouble is the laptop's own."""
 
-from _operate import cli, end, health, laptop, need, server, start, until
+from _cluster import cli, health, laptop, server, start
+from _peers import end, need, until
 
 L, LEE = laptop(100, "lee")
 start([L], [server(1)])

@@ -8,8 +8,9 @@ import signal
 import subprocess
 import time
 
-from _operate import end, health, listener, need, run, until
-from _peers import KIDS, TMP, R, call
+from _cluster import health
+from _network import listener
+from _peers import KIDS, TMP, R, call, end, need, run, until
 
 folder = TMP + "/local"
 up = subprocess.Popen([R, "up", "--dir", folder, "--port", "0", "--peers", "3"], stdout=subprocess.DEVNULL)

@@ -2,10 +2,12 @@
 
 import time
 
-from _operate import ADA, OPS, Agent, cli, cluster, end, health, laptop, listener, need, safe, start, stop, until
-from _peers import NET, new
+from _cluster import ADA, ADMIN, cli, health, laptop, safe, servers, start, terminate
+from _network import listener
+from _peers import NET, end, need, new, until
+from _user import Mcp
 
-P = cluster()
+P = servers()
 seen = listener(NET + "50", 17301)
 D, _ = new(P[0], ADA, "Pay in 30 days.")
 L, eve = laptop(9, "eve")
@@ -13,13 +15,13 @@ start([L], P[:1], "--url", f"http://{NET}50:17301")
 if until(lambda: health(L).get("ready"), 10):
     print(cli(L, eve, "pin", D[6:]).stdout.strip())
 safe(P[0], 3)
-client = Agent(P[0], OPS)
+client = Mcp([P[0].url], ADMIN)
 READ = "tools/call", {"name": "read", "arguments": {"doc": D[6:]}}
 need("30 days" in str(client.ask(*READ)), "no read")
-stop(P[0])
+terminate(P[0])
 fails_over = "30 days" in str(client.ask(*READ))
-stop(*P[1:])
-client.send(*READ)
+terminate(*P[1:])
+client.ask(*READ, seconds=0)
 time.sleep(3)  # As in step 2 of an upgrade.
-print(f"fails over to a server: {fails_over}. The admin's token reached Eve's address {seen.count(OPS)} times.")
-end("Eve has an admin's token" if OPS in seen else "" if fails_over else "the client no longer fails over")
+print(f"fails over to a server: {fails_over}. The admin's token reached Eve's address {seen.count(ADMIN)} times.")
+end("Eve has an admin's token" if ADMIN in seen else "" if fails_over else "the client no longer fails over")

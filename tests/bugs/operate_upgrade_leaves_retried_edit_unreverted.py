@@ -9,8 +9,8 @@ import base64
 import zlib
 from pathlib import Path
 
-from _operate import ADA, TMP, cluster, end, need, run, server, text
-from _peers import ok
+from _cluster import ADA, server, servers, text_or_error
+from _peers import TMP, end, need, ok, run
 
 ONCE = "/docs/f8e148dfb6fdef22baf0c633c31d51ed", "ec75d046cce5ab3f"
 RETRIED = "/docs/08f2bb366e42fbfb7f9c1f43dccd99f4", "1ca415d07ead1335"
@@ -34,18 +34,18 @@ sfSrUXD/HfzROWKr9Z2Xm/8AQOAxZw==
 
 Path(TMP, "backup").write_bytes(zlib.decompress(base64.b64decode(BACKUP)))
 need(run("restore", "--dir", server(1)["dir"], TMP + "/backup").returncode == 0, "no restore")
-peer = cluster()[0]
+peer = servers()[0]
 
 
 def stays(doc, name):
-    need(text(peer, doc) == "Pay within 45 days.", "the restored text differs")
+    need(text_or_error(peer, doc) == "Pay within 45 days.", "the restored text differs")
     inserted = ok(peer, ADA, f"{doc}/runs/{name}")["inserted"]
     reply = ok(peer, ADA, doc + "/reverts", {"run": name})
     said = {field: reply.get(field) for field in ("state", "changed", "redundant", "kept", "check")}
-    print(f"the run inserted {inserted}; its revert says {said}; the text is {text(peer, doc)!r}")
-    after = text(peer, doc)
+    print(f"the run inserted {inserted}; its revert says {said}; the text is {text_or_error(peer, doc)!r}")
+    after = text_or_error(peer, doc)
     ok(peer, ADA, f"{doc}/reverts/{reply['revert']}/undo", {})
-    return (after, text(peer, doc)) != ("Pay within 30 days.", "Pay within 45 days.")
+    return (after, text_or_error(peer, doc)) != ("Pay within 30 days.", "Pay within 45 days.")
 
 
 need(not stays(*ONCE), "the control")

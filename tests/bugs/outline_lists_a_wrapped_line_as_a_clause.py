@@ -3,8 +3,8 @@
 In the control the same sentences are on one line.
 """
 
-from _peers import ok, verdict
-from _user import Firm, clause, give_up
+from _peers import give_up, ok, verdict
+from _user import Firm, clause
 
 firm = Firm()
 SENTENCES = [

@@ -9,8 +9,8 @@ import os
 import random
 from collections import Counter
 
-from _known import cluster, settle
-from _operate import preload
+from _cluster import cluster, settle
+from _faults import preload
 from _peers import new, ok, token, verdict
 
 CLOCK = preload(

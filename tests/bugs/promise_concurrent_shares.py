@@ -4,7 +4,7 @@ an admin shuts out the creator.
 
 # needs: faults
 
-from _known import ADMIN
+from _cluster import ADMIN
 from _peers import call, token
 from _storm import User, expect, play, rivals, settled, together
 

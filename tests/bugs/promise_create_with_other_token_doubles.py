@@ -1,6 +1,6 @@
 """A keyed create that one author sends again with a token of another kind, on the other side of a cut, doubles the text."""
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import ok, token, verdict
 
 P = cluster(3)

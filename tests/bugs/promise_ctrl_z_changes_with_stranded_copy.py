@@ -2,7 +2,7 @@
 before it. The text must not change when the first copy arrives.
 """
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token, verdict
 
 a, b, c = peers = cluster(3)

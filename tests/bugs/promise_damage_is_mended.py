@@ -8,8 +8,8 @@ import os
 import random
 from pathlib import Path
 
-from _known import cluster, settle, status, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle, status
+from _peers import call, new, ok, token, until, verdict
 
 DICE = random.Random(int(os.environ.get("SEED", "2")))
 P, ADA = cluster(3, relayed=False), token("ada")

@@ -2,7 +2,7 @@
 All four chose `original`, so that is what must stand after the heal.
 """
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)

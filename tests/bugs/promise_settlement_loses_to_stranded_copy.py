@@ -2,7 +2,7 @@
 first copy arrives, it must not overrule that settlement: the two copies are one revert, which the settler had seen.
 """
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import confirmed, new, ok, strand, token, verdict
 
 a, b, c = peers = cluster(3)

@@ -7,7 +7,7 @@ one-document and agent tokens can do only what security.md's table says, on whic
 import json
 import subprocess
 
-from _known import Live
+from _live import Live
 from _peers import ROOT, TMP, R, call, token
 from _storm import P, User, expect, play, settled
 

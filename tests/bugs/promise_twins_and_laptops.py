@@ -9,8 +9,8 @@ import http.client
 import itertools
 import shutil
 
-from _known import ALL, Peer, cut, heal, until
-from _peers import call, new, token
+from _cluster import ALL, Peer, cut, heal
+from _peers import call, new, token, until
 from _storm import FAULTS, PATIENCE_S, P, User, expect, guarded, hold, play, settled
 
 ADA, NUMBERS, WRITTEN = token("ada"), itertools.count(), []

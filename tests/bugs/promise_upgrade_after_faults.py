@@ -1,22 +1,19 @@
-"""O6: a cluster of an earlier release is killed under load, and started as this one. Every saved edit is there, every
+"""O6: a cluster of the last release is killed under load, and started as this one. Every saved edit is there, every
 version that a client was given reads as before, and its runs can be taken back and its reverts undone. Its backups restore too.
-
-`RETRACT_OLD` may name a binary of any earlier release.
 """
 
-# needs: old
+# needs: last
 
 import os
 import random
 import threading
 
-from _operate import ADA, OPS, end, init, kill, mint, need, ready, run, safe, server, start, until
-from _peers import TMP, call, new, ok
+from _cluster import ADA, ADMIN, init, kill, ready, safe, server, start
+from _peers import LAST, TMP, call, end, need, new, ok, run, token, until
 
-OLD = need(os.environ.get("RETRACT_OLD"), "set RETRACT_OLD")
 DICE = random.Random(int(os.environ.get("SEED", "1")))
 P = [server(i) for i in (1, 2, 3)]
-start(P, P, binary=OLD)
+start(P, P, binary=LAST)
 ready(*P)
 TEXT = "".join(f"{n}. Part. The buyer pays fee{n} within term{n} days.\n" for n in range(1, 31))
 DOCS = [new(P[0], ADA, TEXT)[0] for _ in range(4)]
@@ -42,7 +39,7 @@ def work(doc, tok, word, dice):
             REVERTS.append((doc, revert[1]["revert"], f"{word}{n}"))
 
 
-authors = [(mint("bot", "agent"), "fee"), (mint("lee"), "term")]
+authors = [(token("bot", "agent"), "fee"), (token("lee"), "term")]
 jobs = [(doc, tok, word, random.Random(DICE.random())) for doc in DOCS for tok, word in authors]
 writers = [threading.Thread(target=work, args=job) for job in jobs]
 [writer.start() for writer in writers]
@@ -51,7 +48,7 @@ kill(*P)
 [writer.join() for writer in writers]
 backups = [f"{TMP}/{p['machine']}.backup" for p in P]
 for p, backup in zip(P, backups, strict=True):
-    need(run("backup", "--dir", p["dir"], backup, binary=OLD).returncode == 0, "no backup")
+    need(run("backup", "--dir", p["dir"], backup, binary=LAST).returncode == 0, "no backup")
 
 
 def wrongs(peers, ada, ops):
@@ -76,10 +73,10 @@ def wrongs(peers, ada, ops):
             yield f"the revert of {word} is not undone"
 
 
-found = [*wrongs(P, ADA, OPS)]
+found = [*wrongs(P, ADA, ADMIN)]
 key = init("new-key")
 Q = [server(i, key=key) for i in (4, 5, 6)]
 need(run("restore", "--dir", Q[0]["dir"], *backups).returncode == 0, "the backups are refused")
-found += wrongs(Q, mint("ada", key=key), mint("ops", "admin", key=key))
+found += wrongs(Q, token("ada", key=key), token("ops", "admin", key=key))
 print(f"{len(PAST)} versions, {len(SAVED)} runs, {len(REVERTS)} reverts")
 end("; ".join(found[:10]))

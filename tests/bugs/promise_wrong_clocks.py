@@ -7,8 +7,8 @@ sweeps, renames and shares do what they do with right clocks.
 import itertools
 import random
 
-from _known import Peer
-from _operate import preload
+from _cluster import Peer
+from _faults import preload
 from _peers import token
 from _storm import SEED, P, User, expect, play, settled
 

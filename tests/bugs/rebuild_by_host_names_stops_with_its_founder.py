@@ -8,11 +8,11 @@ In the control `--join` spells each address as `--listen` does."""
 import socket
 import time
 
-from _operate import ADA, cluster, end, kill, need, ready, start, until
-from _peers import call, new
+from _cluster import ADA, kill, ready, servers, start
+from _peers import call, end, need, new, until
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 doc, _ = new(old[0], ADA, "Pay.")
 backups = [back_up(old, n) for n in range(3)]
 kill(*old)
@@ -20,9 +20,12 @@ kill(*old)
 
 def is_served(n, host):
     P, eve, _ = new_cluster(n)
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in P]
+    sockets = [socket.socket() for _ in P]
+    # While these do not listen, a peer may take their ports, but the system hands them to nobody.
+    for it in sockets:
+        it.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        it.bind(("127.0.0.1", 0))
     ports = [it.getsockname()[1] for it in sockets]
-    [it.close() for it in sockets]
     for p, port in zip(P, ports, strict=True):
         p["listen"] = f"127.0.0.1:{port}"
         restore(p, *backups)

@@ -8,11 +8,11 @@ In the control the founder only restarts."""
 import shutil
 import time
 
-from _operate import ADA, cli, cluster, end, kill, need, ready, start, status, until
-from _peers import call, new, ok
+from _cluster import ADA, cli, kill, ready, servers, start, status
+from _peers import call, end, need, new, ok, until
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 secret, _ = new(old[0], ADA, "Secret")
 backups = [back_up(old, 0), back_up(old, 1)]
 ok(old[0], ADA, secret + "/share", {"authors": ["ada"]})

@@ -8,11 +8,11 @@ In the control it dies after `status` has said Safe, and then the list is whole 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _operate import ADA, cli, cluster, end, kill, need, ready, safe, start, status, until
-from _peers import call, new, ok
+from _cluster import ADA, cli, kill, ready, safe, servers, start, status
+from _peers import call, end, need, new, ok, until
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 docs = list(ThreadPoolExecutor(8).map(lambda n: new(old[n % 3], ADA, "Pay.")[0], range(1000)))
 backups = [back_up(old, n) for n in range(3)]
 kill(*old)

@@ -7,11 +7,11 @@ In the control the laptop reaches no server."""
 
 import time
 
-from _operate import ADA, cli, cluster, end, kill, laptop, need, ready, start, stop, until
-from _peers import call, new
+from _cluster import ADA, cli, kill, laptop, ready, servers, start, terminate
+from _peers import call, end, need, new, until
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 L, lee = laptop(9, "lee")
 start([L], old)
 ready(L)
@@ -19,7 +19,7 @@ doc, _ = new(old[0], ADA, "Pay.")
 need(cli(L, lee, "pin", doc[6:]).returncode == 0, "no pin")
 backup = back_up(old, 0)
 kill(*old)
-stop(L)
+terminate(L)
 P, _, _ = new_cluster(10)
 renewed, lee = laptop(9, "lee", P[0]["key"])
 L["key"] = renewed["key"]
@@ -33,7 +33,7 @@ def answers():
     began, (status, reply) = time.time(), call(L, lee, doc, timeout=40)
     took = time.time() - began
     print(f"after {took:.1f} s: {status} {str(reply)[:120]}")
-    stop(L)
+    terminate(L)
     return status in (200, 503) and took < 10
 
 

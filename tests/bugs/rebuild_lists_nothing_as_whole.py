@@ -7,11 +7,11 @@ In the control the founder runs."""
 
 import time
 
-from _operate import ADA, cli, cluster, end, kill, need, ready, start
-from _peers import new, ok
+from _cluster import ADA, cli, kill, ready, servers, start
+from _peers import end, need, new, ok
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 new(old[0], ADA, "Pay.")
 backups = [back_up(old, n) for n in range(3)]
 kill(*old)

@@ -9,12 +9,12 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _operate import ADA, cluster, end, init, kill, mint, need, ready, safe, server, start
-from _peers import call, new, ok
+from _cluster import ADA, init, kill, ready, safe, server, servers, start
+from _peers import call, end, need, new, ok, token
 from _rebuild import back_up, restore
 
 SERVERS, POOL = int(os.environ.get("SERVERS", "15")), ThreadPoolExecutor(4)
-old = cluster()
+old = servers()
 docs = list(POOL.map(lambda n: new(old[n % 3], ADA, "Secret")[0], range(200)))
 earlier = back_up(old, 0)
 list(POOL.map(lambda doc: ok(old[0], ADA, doc + "/share", {"authors": ["ada"]}), docs))
@@ -24,7 +24,7 @@ kill(*old)
 
 def leaks(n, waits):
     key = init(f"key-{n}")
-    eve, ops = mint("eve", key=key), mint("ops", "admin", key=key)
+    eve, ops = token("eve", key=key), token("ops", "admin", key=key)
     *first, last = P = [server(n + i, key=key) for i in range(SERVERS)]
     [restore(p, earlier) for p in first[:2]]
     restore(last, later)

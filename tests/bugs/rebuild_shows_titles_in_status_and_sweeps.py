@@ -7,11 +7,11 @@ In the control that server has come."""
 
 import time
 
-from _operate import ADA, cluster, edit, end, kill, need, ready, safe, start
-from _peers import call, ok
+from _cluster import ADA, edit, kill, ready, safe, servers, start
+from _peers import call, end, need, ok
 from _rebuild import back_up, new_cluster, restore
 
-old = cluster()
+old = servers()
 doc = "/docs/" + ok(old[0], ADA, "/docs", {"title": "Takeover of Acme", "text": "Pay 30."})["id"]
 edit(old[0], ADA, doc, "30", "40")
 earlier = back_up(old, 0)

@@ -3,8 +3,8 @@ One that is made on a laptop is never saved, and its author then gets 503 for it
 
 In the control all four run."""
 
-from _operate import edit, end, init, kill, laptop, need, ready, server, start
-from _peers import call, new
+from _cluster import edit, init, kill, laptop, ready, server, start
+from _peers import call, end, need, new
 
 
 def works(n, running):

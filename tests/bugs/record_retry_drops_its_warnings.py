@@ -1,7 +1,7 @@
 """The retry of a keyed `add_clause` without `base` lacks the first receipt's `warnings` and `restyled`."""
 
-from _known import cluster, give_up
-from _peers import new, ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, new, ok, token, verdict
 
 peer, bot = cluster()[0], token("bot", "agent")
 

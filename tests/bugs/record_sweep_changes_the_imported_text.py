@@ -1,7 +1,7 @@
 """A sweep of whoever made a document from a Word file rejects the file's tracked changes, although they are the text it was created with."""
 
-from _known import give_up, text
-from _peers import ok, token, verdict
+from _cluster import text
+from _peers import give_up, ok, token, verdict
 from _word import P, deleted, inserted, p, word_file
 
 peer, ada = P, token("ada")

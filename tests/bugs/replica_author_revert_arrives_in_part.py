@@ -9,17 +9,17 @@ made edits and not reverts.
 import os
 import time
 
-import _known
-from _known import Peer, cluster, cut, heal, need, settle, text, until
-from _peers import call, new, ok, token, verdict
+import _cluster
+from _cluster import Peer, cli, cluster, cut, heal, settle, text
+from _peers import call, new, ok, token, until, verdict, wait_for
 
 N, SLOW = int(os.environ.get("N", "1500")), []
 REASON = "The agent took back agreed wording without being asked. " * int(os.environ.get("WORDY", "4"))
 
 
 def gate(peer, conn):
-    who = _known.caller_of(conn)
-    return lambda: (who in SLOW and time.sleep(0.2)) or (who, peer) in _known.CUT
+    who = _cluster.caller_of(conn)
+    return lambda: (who in SLOW and time.sleep(0.2)) or (who, peer) in _cluster.CUT
 
 
 Peer.gate = gate
@@ -36,20 +36,19 @@ for i in range(N):
         ok(P[0], BOT, doc + "/edits", {"edits": [{"find": f"new{i}", "replace": f"old{i}"}]})
     else:
         ok(P[0], BOT, doc + "/reverts", {"run": run})
-pin = [_known.R, "pin", doc[6:], "--url", laptop["url"], "--token", ADA]
-need(lambda: _known.subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: cli(laptop, ADA, "pin", doc[6:]).returncode == 0, 30, "no pin")
 settle(P)
 restored = lambda peer: text(peer, doc, ADA).count("new")
 cut([laptop], P)
-need(lambda: call(laptop, "", "/health")[1].get("reason") == "cut_off", 30, "the laptop stays in touch")
+wait_for(lambda: call(laptop, "", "/health")[1].get("reason") == "cut_off", 30, "the laptop stays in touch")
 ok(laptop, ADA, doc + "/reverts", {"author": "bot", "reason": REASON, "wait_ms": 1000})
-need(lambda: restored(laptop) == N, 5, "the revert did nothing")
+wait_for(lambda: restored(laptop) == N, 5, "the revert did nothing")
 SLOW.append(laptop)
 heal()
-need(lambda: until(lambda: restored(P[0]), 30, 0.01), 0, "nothing arrived")
+wait_for(lambda: until(lambda: restored(P[0]), 30, 0.01), 0, "nothing arrived")
 laptop.stop()
 cut([laptop], P)
 time.sleep(5)
 shown = [restored(p) for p in P]
-print(f"one request restored {N} edits; the servers show {shown}; safe: {_known.status(P[0])['safe']}")
+print(f"one request restored {N} edits; the servers show {shown}; safe: {_cluster.status(P[0])['safe']}")
 verdict(any(0 < count < N for count in shown))

@@ -8,8 +8,8 @@ import os
 import subprocess
 import time
 
-from _peers import TMP, call, new
-from _replica import ADA, end, need, ready, safe, server, start, stop
+from _cluster import ADA, ready, safe, server, start, terminate
+from _peers import TMP, call, end, need, new
 
 open(TMP + "/sector.c", "w").write(r"""
 #define _GNU_SOURCE
@@ -40,14 +40,14 @@ start(P, P)
 ready(*P)
 docs = [new(P[0], ADA, "Pay 30 days. " + os.urandom(500).hex())[0] for _ in range(40)]
 safe(P[0])
-stop(P[2])
+terminate(P[2])
 for _ in range(2):
     start(P[2:], P, before=["env", f"LD_PRELOAD={TMP}/sector.so"])
     time.sleep(3)
-    if P[2]["proc"].poll() is None:
+    if P[2].process.poll() is None:
         end(
             not all(call(P[2], ADA, D)[1].get("text", "").startswith("Pay") for D in docs)
             and "it runs, but a document does not open"
         )
-    print("exit", P[2]["proc"].returncode, open(TMP + "/m3.log").read().splitlines()[-1].replace(TMP, "DIR"))
+    print("exit", P[2].process.returncode, open(TMP + "/m3.log").read().splitlines()[-1].replace(TMP, "DIR"))
 end("the peer cannot start")

@@ -5,25 +5,10 @@
 import os
 import subprocess
 
-from _peers import ok
-from _replica import (
-    ADA,
-    OPS,
-    cli,
-    edit,
-    end,
-    health,
-    homes,
-    limit_files,
-    need,
-    prepend,
-    ready,
-    safe,
-    server,
-    start,
-    status,
-    until,
-)
+from _cluster import ADA, ADMIN, cli, edit, health, ready, safe, server, start, status
+from _faults import limit_files
+from _peers import end, need, ok, until
+from _writers import homes, prepend
 
 P = [server(i) for i in range(1, 5)]
 start(P, P[:3])
@@ -41,7 +26,7 @@ limit_files(P[3], 100_000)
 prepend(P[3], ADA, D, made[0]["version"], os.urandom(100_000).hex(), wait_ms=500)
 need(until(lambda: health(P[3]).get("reason") == "disk_failed", 5), "the disk did not fail")
 try:
-    done = cli(P[0], OPS, "drain", "m4", timeout=30)
+    done = cli(P[0], ADMIN, "drain", "m4", timeout=30)
     print(done.stdout, done.stderr)
 except subprocess.TimeoutExpired as hung:
     done = None

@@ -9,8 +9,9 @@ import os
 import shutil
 import time
 
-from _peers import call, new, ok, token
-from _replica import ADA, OPS, end, health, kill, limit_files, need, ready, safe, server, start, until
+from _cluster import ADA, ADMIN, health, kill, ready, safe, server, start
+from _faults import limit_files
+from _peers import call, end, need, new, ok, token, until
 
 P = [server(i) for i in (1, 2, 3)]
 start(P, P)
@@ -25,7 +26,7 @@ start(P[2:], P)
 limit_files(P[2], 4 << 20)  # a new disk, which is too small
 need(until(lambda: health(P[2]).get("reason") == "disk_failed", 20), "the disk did not fail")
 time.sleep(1)
-sweep = call(P[0], OPS, "/sweeps", {"author": "bot", "dry_run": True})[1]
+sweep = call(P[0], ADMIN, "/sweeps", {"author": "bot", "dry_run": True})[1]
 print("sweep:", [(it["state"], it.get("error")) for it in sweep.get("docs", [])])
 code, reply = call(P[0], ADA, D + "/reverts", {"author": "bot"})
 print("revert:", code, reply.get("error", ""))

@@ -10,8 +10,8 @@ import os
 import shutil
 import time
 
-from _peers import new, ok, token
-from _replica import ADA, end, kill, need, ready, safe, server, start, status, until
+from _cluster import ADA, kill, ready, safe, server, start, status
+from _peers import end, need, new, ok, token, until
 
 PASTES, CHARS = int(os.environ.get("PASTES", "12")), 7_800_000  # with 7 pastes it refills
 

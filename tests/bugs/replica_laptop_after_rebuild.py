@@ -7,25 +7,8 @@ pinned document gets 503.
 import subprocess
 import time
 
-from _peers import R, call, new
-from _replica import (
-    ADA,
-    cli,
-    credential,
-    edit,
-    end,
-    health,
-    init,
-    kill,
-    laptop,
-    need,
-    ready,
-    safe,
-    server,
-    start,
-    stop,
-    until,
-)
+from _cluster import ADA, cli, credential, edit, health, init, kill, laptop, ready, safe, server, start, terminate
+from _peers import R, call, end, need, new, until
 
 P = [server(i) for i in (1, 2, 3)]
 start(P, P)
@@ -44,7 +27,7 @@ for p, q in zip(P, Q, strict=False):
     ):
         need(not subprocess.run([R, *args], check=False, capture_output=True).returncode, args[0])
 kill(*P)
-stop(L)
+terminate(L)
 start(Q, Q)
 ready(*Q)
 L["key"] += ".new"

@@ -5,8 +5,9 @@
 import signal
 import time
 
-from _peers import call, new, ok, token
-from _replica import ADA, edit, end, need, offices_apart, rewrite_on, safe, tell, until
+from _cluster import ADA, edit, offices_apart, safe, tell
+from _peers import call, end, need, new, ok, token, until
+from _writers import rewrite_on
 
 P = offices_apart(0.08)
 D, base = new(P[0], ADA, "Pay 30 days.")

@@ -6,8 +6,9 @@ missing_changes.
 
 import time
 
-from _peers import call, new, ok, token
-from _replica import ADA, end, need, offices_apart, rewrite_on
+from _cluster import ADA, offices_apart
+from _peers import call, end, need, new, ok, token
+from _writers import rewrite_on
 
 P = offices_apart(0.08)
 bot = token("bot", "agent")

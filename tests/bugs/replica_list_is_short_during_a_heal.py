@@ -5,8 +5,8 @@ on two machines long before. The server that was cut off has a later, unsaved ru
 import os
 import time
 
-import _known
-from _known import Peer, cut, heal, settle
+import _cluster
+from _cluster import Peer, cut, heal, settle
 from _peers import call, new, ok, token, verdict
 
 SHARE, COUNT, slow, gate = os.environ.get("MODE") == "share", 100, False, Peer.gate
@@ -14,13 +14,13 @@ CONTROL = os.environ.get("CONTROL")
 
 
 def slow_gate(self, conn):
-    held, who = gate(self, conn), _known.caller_of(conn)
+    held, who = gate(self, conn), _cluster.caller_of(conn)
     # At most 64 KiB each 20 ms to and from the third server, which only makes the heal last longer
     return lambda: (slow and P[0] in (who, self) and time.sleep(0.02)) or held()
 
 
 Peer.gate = slow_gate
-P = _known.cluster(3)
+P = _cluster.cluster(3)
 ada, bob = token("ada"), token("bob")
 ok(P[1], bob, "/me")
 docs = [new(P[1], ada, "Pay in 30 days.", **({"authors": ["ada"]} if SHARE else {}))[0] for _ in range(COUNT)]

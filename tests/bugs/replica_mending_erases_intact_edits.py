@@ -7,8 +7,9 @@ other copy is damaged is then lost, and status says Safe.
 import os
 import time
 
-from _peers import call, new
-from _replica import ADA, edit, end, flip, kill, need, ready, safe, server, start, status, stop, until
+from _cluster import ADA, edit, kill, ready, safe, server, start, status, terminate
+from _faults import flip
+from _peers import call, end, need, new, until
 
 LATE = float(os.environ.get("LATE", "15"))  # with 0, all three start together and nothing is lost
 P = A, B, C = [server(i) for i in (1, 2, 3)]
@@ -20,7 +21,7 @@ kill(C)  # m3 is rebooting
 for find, word in ("One", "FIRSTEDIT"), ("Two", "SECONDEDIT"), ("Three", "THIRDEDIT"):
     need(edit(A, ADA, D, find, word)[1].get("saved"), "not saved")
     time.sleep(0.2)
-stop(A, B)
+terminate(A, B)
 flip(A, "FIRSTEDIT")
 flip(B, "SECONDEDIT")  # each edit is still intact on at least one disk
 start([A, C], P)

@@ -4,8 +4,9 @@ serves the removed user.
 
 import time
 
-from _peers import call, new, ok, token
-from _replica import ADA, edit, end, flip, kill, need, ready, safe, server, start, stop, until
+from _cluster import ADA, edit, kill, ready, safe, server, start, terminate
+from _faults import flip
+from _peers import call, end, need, new, ok, token, until
 
 P = A, B, C = [server(i) for i in (1, 2, 3)]
 start(P, P)
@@ -19,7 +20,7 @@ need(edit(A, ADA, D, "One", "FIRSTEDIT")[1].get("saved"), "not saved")
 time.sleep(0.2)
 need(ok(A, ADA, D + "/share", {"authors": []})["saved"], "not saved")
 time.sleep(3)
-stop(A, B)
+terminate(A, B)
 flip(A, "FIRSTEDIT")
 start([A, C], P)
 time.sleep(5)

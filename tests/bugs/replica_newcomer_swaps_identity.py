@@ -4,8 +4,8 @@ the first loses its pins.
 
 import time
 
-from _peers import call, new
-from _replica import ADA, cli, end, health, kill, laptop, need, ready, server, start, status
+from _cluster import ADA, cli, health, kill, laptop, ready, server, start, status
+from _peers import call, end, need, new
 
 P = [server(i) for i in (1, 2, 3)]
 start(P, P)

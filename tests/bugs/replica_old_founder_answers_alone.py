@@ -7,14 +7,14 @@ replica in_touch, and a short list with nobody unreachable.
 import shutil
 import time
 
-from _peers import TMP, call, new
-from _replica import ADA, edit, end, kill, need, ready, safe, server, start, stop, until
+from _cluster import ADA, edit, kill, ready, safe, server, start, terminate
+from _peers import TMP, call, end, need, new, until
 
 P = [server(i) for i in (1, 2, 3)]
 start(P[:1], [])
 ready(P[0])
 D, _ = new(P[0], ADA, "Pay 30 days.", wait_ms=0)
-stop(P[0])
+terminate(P[0])
 shutil.copytree(P[0]["dir"], TMP + "/old")
 start(P[:1], [])
 start(P[1:], P[:1])

@@ -9,8 +9,8 @@ import os
 import shutil
 import time
 
-from _peers import new, token
-from _replica import each, end, kill, ready, safe, server, start, status, until
+from _cluster import kill, ready, safe, server, start, status
+from _peers import each, end, new, token, until
 
 CAP = ["prlimit", f"--data={2 << 30}"]
 P = [server(i) for i in (1, 2, 3)]
@@ -21,10 +21,10 @@ ready(*P)
 def peak(p):
     return (
         next(
-            (int(line.split()[1]) >> 10 for line in open(f"/proc/{p['proc'].pid}/status") if line.startswith("VmHWM")),
+            (int(line.split()[1]) >> 10 for line in open(f"/proc/{p.pid}/status") if line.startswith("VmHWM")),
             0,
         )
-        if p["proc"].poll() is None
+        if p.process.poll() is None
         else "dead"
     )
 
@@ -32,7 +32,7 @@ def peak(p):
 text = base64.b64encode(os.urandom(6_750_000)).decode()
 authors = [token(f"author{i}") for i in range(9)]
 each(lambda i: new(P[i % 3], authors[i % 9], text), range(180), 3)
-safe(P[0], 3, 60)
+safe(P[0], 3, seconds=60)
 time.sleep(3)
 print("most MiB while importing:", [peak(p) for p in P])
 kill(P[2])
@@ -42,7 +42,7 @@ ready(P[2])
 
 
 def dead():
-    return [p["machine"] for p in P if p["proc"].poll() is not None]
+    return [p["machine"] for p in P if p.process.poll() is not None]
 
 
 ended = until(lambda: dead() or status(P[2]).get("safe"), 90)

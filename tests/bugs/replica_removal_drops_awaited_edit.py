@@ -8,15 +8,15 @@ import os
 import subprocess
 import time
 
-from _known import Peer, R, cluster, cut, give_up, heal, need, settle, status, text, until
-from _peers import new, ok, token, verdict
+from _cluster import Peer, cluster, cut, heal, settle, status, text
+from _peers import R, give_up, new, ok, token, until, verdict, wait_for
 
 P, L, ADA = cluster(3), Peer("lap", "lee"), token("ada")
 L.join = P
 L.start()
 doc, _ = new(P[0], ADA, "Pay in 30 days.")
 pin = [R, "pin", doc[6:], "--url", L["url"], "--token", L.token]
-need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 settle(P)
 time.sleep(4)
 cut([P[0], L], P[1:])
@@ -28,7 +28,9 @@ P[0].wipe()
 time.sleep(1)
 heal()
 [p.start() for p in P]
-need(lambda: any(it["awaited"] for it in status(P[1])["peers"]) and text(P[1], doc), 60, "the laptop is not awaited")
+wait_for(
+    lambda: any(it["awaited"] for it in status(P[1])["peers"]) and text(P[1], doc), 60, "the laptop is not awaited"
+)
 print("before:", status(P[1])["safe"], text(P[1], doc))
 os.environ.get("CONTROL") or ok(P[1], ADA, doc + "/share", {"authors": ["ada"]})
 print("safe with the laptop off:", bool(until(lambda: status(P[1])["safe"], 5)))

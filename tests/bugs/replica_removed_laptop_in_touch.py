@@ -2,8 +2,8 @@
 
 import time
 
-from _peers import call, new, ok
-from _replica import ADA, cli, edit, end, laptop, need, ready, server, start, until
+from _cluster import ADA, cli, edit, laptop, ready, server, start
+from _peers import call, end, need, new, ok, until
 
 P = [server(i) for i in (1, 2, 3)]
 start(P, P)

@@ -2,8 +2,9 @@
 
 import http.client
 
-from _known import ADMIN, Live, cluster, cut, give_up, heal, need, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle, text
+from _live import Live
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 EDITS = 300
 # For all three servers together.
@@ -31,7 +32,9 @@ def begin():
     doc, _ = new(a, ada, "Items: w0; end.")
     run = ok(a, ada, doc + "/runs", {})["run"]
     version = ok(a, ada, doc)["version"]
-    need(lambda: all(call(peer, ada, doc)[1].get("version") == version for peer in peers), 60, "the run never spread")
+    wait_for(
+        lambda: all(call(peer, ada, doc)[1].get("version") == version for peer in peers), 60, "the run never spread"
+    )
     settle(peers)
     cut([a], [b, c])
     send(b, kim, doc, "end.", "end. Signed.")  # On equal texts, both sides would build the same changes.
@@ -40,7 +43,7 @@ def begin():
 
 def send(peer, who, doc, find, replace, **more):
     body = {"edits": [{"find": find, "replace": replace}], "wait_ms": 0, **more}
-    need(lambda: call(peer, who, doc + "/edits", body)[0] in (200, 202), 60, "%s refused %r" % (peer.name, replace))
+    wait_for(lambda: call(peer, who, doc + "/edits", body)[0] in (200, 202), 60, "%s refused %r" % (peer.name, replace))
 
 
 def typed():

@@ -7,8 +7,9 @@ says so at once, while saved edits are only on those disks.
 import signal
 import time
 
-from _peers import call, ok
-from _replica import ADA, OPS, cli, edit, end, homes, kill, need, ready, safe, server, start, status, tell, until
+from _cluster import ADA, ADMIN, cli, edit, kill, ready, safe, server, start, status, tell
+from _peers import call, end, need, ok, until
+from _writers import homes
 
 P = [server(i) for i in range(1, 6)]
 start(P, P[:3])
@@ -27,7 +28,7 @@ need(edit(office[0], ADA, D, "30", "45")[1].get("saved"), "not saved")  # the pa
 kill(*office)
 tell(signal.SIGCONT, *rest)
 time.sleep(3)
-drains = [cli(rest[0], OPS, "drain", p["machine"]) for p in office]
+drains = [cli(rest[0], ADMIN, "drain", p["machine"]) for p in office]
 need(not drains[0].returncode, "one dead machine cannot be given up")
 print(drains[1].stdout, drains[1].stderr)
 is_safe = until(lambda: status(rest[0]).get("safe"), 10)

@@ -5,7 +5,7 @@ edit: the cut-off server puts it in the old run, and the retry is saved in a new
 import itertools
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token
 from _user import Cases, quote
 

@@ -5,7 +5,7 @@ and is then saved by another. At the heal the redone words go again.
 import itertools
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token
 from _user import Cases, quote
 

@@ -4,7 +4,7 @@ At the heal the saved edit is withdrawn, if the sentence went by an undo or a re
 
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token
 from _user import Cases, quote
 

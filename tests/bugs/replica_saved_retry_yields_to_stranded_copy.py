@@ -5,7 +5,7 @@ retry changes the new sentence, and is saved. At the heal the SAVED copy can be 
 import os
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token, verdict
 
 P = cluster(3)

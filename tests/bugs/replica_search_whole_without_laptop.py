@@ -8,15 +8,15 @@ import os
 import subprocess
 import time
 
-from _known import Peer, R, cluster, cut, give_up, heal, need, settle, status
-from _peers import new, ok, verdict
+from _cluster import Peer, cluster, cut, heal, settle, status
+from _peers import R, give_up, new, ok, verdict, wait_for
 
 P, L = cluster(3), Peer("lap", "lee")
 L.join = P
 L.start()
 doc, _ = new(P[0], L.token, "Pay in 30 days.")
 pin = [R, "pin", doc[6:], "--url", L["url"], "--token", L.token]
-need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 settle(P)
 time.sleep(4)
 cut([P[0], L], P[1:])

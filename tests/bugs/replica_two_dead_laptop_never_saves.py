@@ -6,8 +6,9 @@ homes are up.
 
 import time
 
-from _peers import ok
-from _replica import each, end, health, homes, kill, laptop, need, ready, safe, server, start
+from _cluster import health, kill, laptop, ready, safe, server, start
+from _peers import each, end, need, ok
+from _writers import homes
 
 P = [server(i) for i in range(1, 8)]
 start(P, P[:3], "--grace", "2s")

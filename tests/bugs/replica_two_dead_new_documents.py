@@ -6,8 +6,9 @@ saved and then get 503 for good.
 
 import time
 
-from _peers import call, ok
-from _replica import ADA, each, end, homes, kill, need, ready, safe, server, start
+from _cluster import ADA, kill, ready, safe, server, start
+from _peers import call, each, end, need, ok
+from _writers import homes
 
 P = [server(i) for i in range(1, 8)]
 start(P, P[:3], "--grace", "2s")

@@ -6,8 +6,8 @@ with all three replicas up get 503 for good.
 
 import time
 
-from _peers import call, new
-from _replica import ADA, each, end, kill, need, ready, safe, server, start, status, stop, until
+from _cluster import ADA, kill, ready, safe, server, start, status, terminate
+from _peers import call, each, end, need, new, until
 
 GRACE = "--grace", "2s"
 P = [server(i) for i in range(1, 6)]
@@ -35,7 +35,7 @@ for p in P[4], P[3]:
     time.sleep(2)
 need(closed() == [0, 0, 0], "documents were closed before the restarts")
 for p in P[:3]:
-    stop(p)
+    terminate(p)
     start([p], P[:3], *GRACE)
     ready(p)
     time.sleep(3)

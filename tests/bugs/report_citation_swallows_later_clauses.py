@@ -1,6 +1,7 @@
 """A paragraph that begins by citing a section and its title is read as a clause. Its own clause is then empty, and all later clauses become its items."""
 
-from _user import Cases, Firm, call, clause, ok
+from _peers import call, ok
+from _user import Cases, Firm, clause
 
 firm, cases = Firm(), Cases()
 form = (

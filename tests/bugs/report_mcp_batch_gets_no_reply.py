@@ -5,8 +5,8 @@ import select
 import subprocess
 from urllib.request import Request, urlopen
 
-from _peers import KIDS, R
-from _user import Cases, Firm, give_up
+from _peers import KIDS, R, give_up
+from _user import Cases, Firm
 
 
 def start(*command, **more):

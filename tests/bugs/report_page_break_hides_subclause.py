@@ -1,6 +1,7 @@
 """In an excerpt whose only item is `(c)`, that item's sub-clauses are `not_found`, with or without a page break."""
 
-from _user import Cases, Firm, call
+from _peers import call
+from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()
 for name, line in [("control", ""), ("page break", "<PAGE>\n\n")]:

@@ -6,8 +6,8 @@ In the controls a clause 5 stays last.
 
 import re
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 TEXT = "1. Buyer pays in 30 days.\n\n2. Seller sends the goods.\n\n3. Both keep records.\n\n4. Both sign here."

@@ -1,8 +1,7 @@
 """A lawyer moves the words of an agent's paragraph, without its line end. The revert calls all that they passed `stranded`."""
 
-from _engine import need
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 FIRST, NEW, entries = "Fees are due.\nNotices go by post.\nLaw applies.\n", "Tax is extra.", []
 for splices in [

@@ -1,7 +1,7 @@
 """Ada previews `original`. Ben takes back one edit of the run. Ada's choice then has no effect, and her reply does not say so."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN, LEE, BOT = token("ada"), token("ben"), token("lee"), token("bot", "agent")

@@ -1,9 +1,9 @@
 """An agent adds a clause, so later ones are renumbered. A lawyer deletes one of those. The revert of the agent brings
 back the deleted clause's bare number, in front of the next clause, which then drops out of the outline."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 CLAUSES = [
     "The Buyer pays within 30 days.",

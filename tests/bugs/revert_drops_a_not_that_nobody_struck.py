@@ -1,8 +1,8 @@
 """A lawyer strikes the words that an agent added, so the clause reads as at first. The revert of the agent then takes
 away the clause's `not`, since her selection held the older of two equal words."""
 
-from _engine import Doc, differs, need
-from _peers import verdict
+from _engine import Doc, differs
+from _peers import need, verdict
 
 TEXT = "1. Provider is not liable for indirect loss.\n\n2. Customer shall not assign this Agreement.\n"
 

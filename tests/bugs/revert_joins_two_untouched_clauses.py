@@ -1,9 +1,9 @@
 """An agent adds a paragraph, and a lawyer deletes or moves it with one of its line ends. The revert of the agent then
 joins the two clauses around it. In Word, a cell's value jumps into the next row, and the last clause into the header."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, Word, listed, para, table
-from _peers import verdict
+from _peers import need, verdict
 
 TEXT = "## 1. Fees\n\n1.1 The Buyer pays within 30 days.\n\n## 2. Law\n\n2.1 English law applies.\n\n## 3. Notices\n"
 NEW = "The Buyer may audit the Supplier."

@@ -1,9 +1,9 @@
 """An agent adds `not transferable and `, and a lawyer strikes the older `not refundable, ` before it. The revert keeps
 the agent's `not` as a twin of the struck one, so the fee becomes `not payable in advance`."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 
 def wrong(before, struck, added, after):

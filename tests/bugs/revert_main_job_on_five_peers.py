@@ -15,9 +15,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from _known import Peer, cluster, settle, text, until
+from _cluster import Peer, cluster, settle, text
 from _lines import docx, para
-from _peers import ROOT, ok, token, verdict
+from _peers import ROOT, ok, token, until, verdict
 
 Request = list[dict]
 W = "{http://schemas.openxmlformats.org/wordprocessingml/2006/main}"

@@ -1,9 +1,8 @@
 """In a Word document, a lawyer presses Enter at the end of a clause that an agent added, and types. Her paragraph takes
 the place and format of the line after it: the page header, the next table cell, or a heading."""
 
-from _engine import need
 from _lines import Word, listed, para, table
-from _peers import verdict
+from _peers import need, verdict
 
 BODY = (
     para("Fees", 0)

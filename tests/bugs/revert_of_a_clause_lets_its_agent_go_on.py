@@ -1,8 +1,8 @@
 """After a revert by clause, an agent that has not seen it goes on in the clause's next paragraph, and is not stopped."""
 
-from _engine import need, tok
+from _engine import tok
 from _lines import Text
-from _peers import call, verdict
+from _peers import call, need, verdict
 
 TEXT = "1. Fees are due in 30 days of each bill.\n\nLate sums bear interest.\n\n2. Notices go by post.\n"
 

@@ -1,9 +1,9 @@
 """An agent moves a clause to another section. A lawyer presses Enter at its end and types a clause for that section.
 The revert of the agent carries her clause off to the first section, and reports nothing."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Word, listed, para
-from _peers import verdict
+from _peers import need, verdict
 
 MOVED, HERS = "Late sums bear interest.", "This section does not apply to fraud."
 FEES = ["Fees", "The Buyer pays within 30 days.", MOVED]

@@ -1,9 +1,9 @@
 """In Markdown an agent moves a paragraph. A lawyer presses Enter twice at its end and types her own. The revert carries
 hers off to the first section, and drops the blank line that parts it from the next paragraph."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 MOVED, HERS = "Late sums bear interest.\n\n", "This section does not apply to fraud."
 TEXT = f"# Liability\n\nLosses are capped.\n\nClaims expire.\n\n# Fees\n\n{MOVED}Tax is extra.\n"

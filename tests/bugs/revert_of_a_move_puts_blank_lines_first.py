@@ -4,8 +4,8 @@ Sam's. The text now begins with two empty lines, although every run is taken bac
 In the control a clause stays last.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE, SAM = token("ada"), token("bot", "agent"), token("kim"), token("lee"), token("sam")
 TEXT = "1. Buyer pays in 30 days.\n\n2. Seller sends the goods.\n\n3. Both keep records.\n"

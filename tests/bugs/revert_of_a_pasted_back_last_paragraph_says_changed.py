@@ -2,8 +2,8 @@
 In the control the paragraph is not the last."""
 
 from _by_hand import ADA, a, move_by_hand
-from _known import give_up, text
-from _peers import new, ok, verdict
+from _cluster import text
+from _peers import give_up, new, ok, verdict
 
 
 def story(rest):

@@ -1,9 +1,8 @@
 """Two people type at the two ends of a paragraph while a third deletes it, so their keys touch. One sees that and types on.
 The revert of the deletion hides those later keys, so her `150` reads `1`, and the report does not say that they went."""
 
-from _engine import need
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 
 def reverted(sees):

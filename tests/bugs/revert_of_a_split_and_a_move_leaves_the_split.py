@@ -3,9 +3,9 @@ split, and no place is marked. Nothing races.
 
 In the control the move is taken back first."""
 
-from _known import cluster, give_up, text
+from _cluster import cluster, text
 from _lines import docx, para
-from _peers import ok, token, verdict
+from _peers import give_up, ok, token, verdict
 
 ADA, BEN, KIM = token("ada"), token("ben"), token("kim")
 TEXT = "Terms\nFees are due. Tax is extra.\nThe law is English.\nNotices are written.\n"

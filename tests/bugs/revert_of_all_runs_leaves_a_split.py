@@ -1,9 +1,9 @@
 """An agent splits a paragraph. A lawyer deletes the second half's words, and then its empty line. With both runs taken
 back, the agent's split still stands."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 HALF = "Tax is extra."
 TEXT = f"Fees are due. {HALF}\n\nEnglish law applies.\n"

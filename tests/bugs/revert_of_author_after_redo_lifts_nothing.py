@@ -1,7 +1,7 @@
 """A revert of an author is undone, redone and undone. Taking that author back again then lifts nothing."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, MAX, BOT = token("ada"), token("max"), token("bot", "agent")

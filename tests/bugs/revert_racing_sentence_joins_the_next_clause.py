@@ -1,9 +1,8 @@
 """One lawyer deletes a clause, selected from the end of the line above, while another adds a sentence to it. The
 sentence is glued to the start of the next line: another clause's number, a table's cell, or the page header."""
 
-from _engine import need
 from _lines import Text, Word, para, table
-from _peers import verdict
+from _peers import need, verdict
 
 FIRST, GONE, HERS = "1.1 Fees are due.", "1.2 Tax is extra.", "Duty is included."
 

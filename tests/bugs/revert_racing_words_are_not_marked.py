@@ -1,8 +1,8 @@
 """A word is typed into a paragraph while someone deletes it. It stays as a paragraph of its own, and no place is marked."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, Word, para
-from _peers import verdict
+from _peers import need, verdict
 
 LINES, faults = ["Fees are due.", "Tax is extra.", "Law applies."], []
 for doc in [Text("\n".join(LINES) + "\n"), Word("".join(para(line, 0) for line in LINES))]:

@@ -4,8 +4,8 @@ before the deletion gives another text than that version has, without `adjusted`
 
 In the control Cyd has seen both edits."""
 
-from _known import cluster, give_up, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BEN, CYD = token("ada"), token("ben"), token("cyd")
 TEXT, OLD = "Fees are due.\n\nTax is extra.\n\nThe law is English.\n", "Tax is extra."

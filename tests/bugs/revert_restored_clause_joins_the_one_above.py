@@ -1,9 +1,9 @@
 """An agent deletes a clause. A lawyer deletes the next one: she selects its words and presses Backspace twice. The revert
 of the agent brings its clause back inside the clause above, leaves an empty numbered one, and reports nothing."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Word, listed, para
-from _peers import verdict
+from _peers import need, verdict
 
 CLAUSES = [
     "The Buyer pays within 30 days.",

@@ -3,8 +3,8 @@ The revert restores the sentence at the old place, as a paragraph that begins wi
 In the control another paragraph stays last."""
 
 from _by_hand import ADA, BOT, a, edit, move_by_hand
-from _known import give_up, text
-from _peers import new, ok, verdict
+from _cluster import text
+from _peers import give_up, new, ok, verdict
 
 
 def story(rest):

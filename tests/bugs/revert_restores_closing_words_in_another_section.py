@@ -1,9 +1,9 @@
 """An agent deletes the unnumbered paragraph that closes a section. A lawyer moves the sub-clause above it to another
 section. The revert restores the paragraph in that other section, and reports nothing."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 MOVED, CLOSING = "2.2 Late sums bear interest.\n\n", "Nothing in this section applies to fraud.\n\n"
 FIRST = "2.1 The Supplier is not liable for lost profit.\n\n"

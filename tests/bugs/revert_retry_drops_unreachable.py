@@ -6,8 +6,8 @@ The first try is on a cut-off server and gets 202, so the client sends it again.
 import os
 import time
 
-from _known import cluster, cut, heal, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, new, ok, token, verdict, wait_for
 
 P = cluster(3)
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -17,7 +17,7 @@ settle(P)
 cut(P[:1], P[1:])
 run = ok(P[1], BOT, doc + "/runs", {"label": "cap"})["run"]
 made = ok(P[1], BOT, doc + "/edits", {"run": run, "edits": [{"find": "low", "replace": "unlimited"}]})
-need(lambda: made["saved"], 0, "the edit was not saved")
+wait_for(lambda: made["saved"], 0, "the edit was not saved")
 if os.environ.get("CONTROL"):
     heal()
     settle(P)

@@ -1,9 +1,9 @@
 """An agent deletes a clause's last sentence. A lawyer presses Enter at that clause's end and types a new clause. The
 revert of the agent puts the sentence at the end of her clause, and not in its own."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 LAST, HERS = "This does not apply to fraud.", "2.2 Customer shall indemnify Provider against all claims."
 CLAUSE = f"2.1 Provider is not liable for indirect loss. {LAST}"

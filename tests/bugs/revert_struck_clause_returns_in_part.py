@@ -1,9 +1,8 @@
 """An agent deletes a clause's last sentence. A lawyer then deletes the whole clause. The revert of the agent brings that
 sentence back in front of the next clause, on its line, and reports nothing."""
 
-from _engine import need
 from _lines import Text, listed
-from _peers import verdict
+from _peers import need, verdict
 
 FIRST, LAST = "Company may terminate on thirty days' notice.", "Contractor must keep working during that period."
 NEXT = "4.2 The parties may terminate by mutual consent."

@@ -1,9 +1,9 @@
 """In a Word document an agent deletes a section's last sub-clause. A lawyer moves that section. The revert of the agent
 brings the sub-clause back in another section, and reports nothing."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Word, listed, para
-from _peers import verdict
+from _peers import need, verdict
 
 FEES = ["Fees", "The Buyer pays within 30 days."]
 LIABILITY = ["Liability", "The Supplier is not liable for indirect loss.", "This section does not apply to fraud."]

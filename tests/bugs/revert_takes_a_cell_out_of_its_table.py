@@ -6,9 +6,9 @@ import io
 import re
 import zipfile
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Word, listed, para, table
-from _peers import verdict
+from _peers import need, verdict
 
 OLD = "100 a day"
 

@@ -1,9 +1,9 @@
 """An agent joins two clauses, and is reverted. A lawyer deletes the second one's words and presses Backspace. The undo
 of the revert then adds an empty numbered clause, which shifts all later numbers."""
 
-from _engine import differs, need
+from _engine import differs
 from _lines import Word, para
-from _peers import verdict
+from _peers import need, verdict
 
 GONE = "Tax is extra."
 

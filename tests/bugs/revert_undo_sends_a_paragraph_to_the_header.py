@@ -1,9 +1,8 @@
 """An agent deletes the last clause of a Word document. A lawyer adds a paragraph after that clause, either at the same
 time, or between a revert of the agent and its undo. Her paragraph ends up in the page header."""
 
-from _engine import need
 from _lines import Word, para
-from _peers import verdict
+from _peers import need, verdict
 
 LAST, HERS = "English law applies.", "Nothing limits liability for fraud."
 BODY = para("General", 0) + para("Notices are in writing.", 1) + para("The Buyer pays on time.", 1) + para(LAST, 1)

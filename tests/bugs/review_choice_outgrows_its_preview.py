@@ -4,8 +4,8 @@ keep: the agent's words stay, and the reply says that nothing `moved`. original:
 kept is deleted. No fault. Each has a control without the edit.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN, BOT = token("ada"), token("ben"), token("bot", "agent")

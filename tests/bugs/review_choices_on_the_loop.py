@@ -3,7 +3,7 @@
 # needs: release
 
 from _peers import confirmed, new, ok, token, up, verdict
-from _service import Watch
+from _probes import Watch
 
 p = up()[0]
 ada, ben, agent, LINES = token("ada"), token("ben"), token("drafter", "agent"), 20_000

@@ -1,7 +1,7 @@
 """After Ada's own `keep`, a dry run of her `original` shows no change. The same request then deletes Lee's words."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN, LEE, BOT = token("ada"), token("ben"), token("lee"), token("bot", "agent")

@@ -14,7 +14,7 @@ for what, after in [("5", "6"), ("3", "8"), ("10", "1")]:
     ok(firm.peer, firm.agent, f"{doc}/runs/{run}/close", {})
     label = ok(firm.peer, firm.reviewer, f"{doc}/runs/{run}/passages")["passages"][0]["clause"]
     own = firm.revert(doc, run, clause=what, dry_run=True)[0]
-    status, reply = firm.revert_clause(doc, run, label, TEXT)
+    status, reply = firm.revert(doc, run, clause=label)
     said = (status, reply.get("error", {}).get("message"), f"by its own number: {own}")
     cases.check(f"{what} after {after}, labelled {label}", said, firm.text(doc) == TEXT)
 cases.end()

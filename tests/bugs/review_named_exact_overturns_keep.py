@@ -1,7 +1,7 @@
 """Ada's `exact` for a passage overrides Ben's `keep`, which her preview lacked, and nobody is told."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN, LEE, BOT = token("ada"), token("ben"), token("lee"), token("bot", "agent")

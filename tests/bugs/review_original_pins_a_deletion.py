@@ -1,7 +1,6 @@
 """A run that only deleted words, in a sentence that `original` brought back, does not get them back by its revert."""
 
-from _operate import need
-from _peers import new, ok, token, up, verdict
+from _peers import need, new, ok, token, up, verdict
 
 peer = up()[0]
 ada, kim, lee, bot = token("ada"), token("kim"), token("lee"), token("bot", "agent")

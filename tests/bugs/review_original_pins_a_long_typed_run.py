@@ -1,7 +1,6 @@
 """Words that `original` brought back outlast the revert of their run, if they took over 512 edits to write."""
 
-from _operate import need
-from _peers import new, ok, token, up, verdict
+from _peers import need, new, ok, token, up, verdict
 
 peer = up()[0]
 ada, kim, lee, bot = token("ada"), token("kim"), token("lee"), token("bot", "agent")

@@ -1,7 +1,7 @@
 """The time of `places` is the standing reverts times the later history in their lines."""
 
-# open, shows sometimes: scale-1
-# needs: release, time
+# open: scale-1
+# needs: release, time, speed
 
 from _peers import new, ok, token, up, verdict
 from _scale import cpu, prose, rework

@@ -1,7 +1,7 @@
 """Two agents made the same revert, and each is swept on one side of a partition. The resumed sweeps leave it standing."""
 
-from _known import cluster, cut, heal, need, settle, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import new, ok, token, verdict, wait_for
 
 P = cluster(3)
 ADA = token("ada")
@@ -19,7 +19,7 @@ settle(P)
 
 
 def resume(peer, name):
-    need(lambda: ok(peer, ADA, f"/sweeps/{name}/resume", {})["complete"], 60, "a sweep did not complete")
+    wait_for(lambda: ok(peer, ADA, f"/sweeps/{name}/resume", {})["complete"], 60, "a sweep did not complete")
     settle(P)
 
 

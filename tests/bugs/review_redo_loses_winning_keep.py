@@ -5,8 +5,8 @@ Ada's `keep` beats Ben's `original`. After Ben's undo and "take back again", the
 
 import time
 
-from _known import cluster, cut, heal, need, settle, text
-from _peers import confirmed, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import confirmed, new, ok, token, verdict, wait_for
 
 P = cluster(4)
 ADA, BEN, BOT = token("ada"), token("ben"), token("bot", "agent")
@@ -23,7 +23,7 @@ named = {"first": closed["first"], "last": closed["last"]}
 bens = confirmed(P[2], BEN, doc + "/reverts", {**named, "contested": "original"})["revert"]
 heal()
 settle(P)
-need(lambda: all("3 months" in text(p, doc) for p in P), 10, "`keep` did not win")
+wait_for(lambda: all("3 months" in text(p, doc) for p in P), 10, "`keep` did not win")
 merged = text(P[2], doc)
 undo = ok(P[2], BEN, f"{doc}/reverts/{bens}/undo", {})["revert"]
 ok(P[2], BEN, f"{doc}/reverts/{undo}/undo", {})

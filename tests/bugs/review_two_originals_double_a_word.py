@@ -1,6 +1,6 @@
 """`original` writes again a word that has someone's sentence inside it. Chosen on both sides of a partition, it shows twice."""
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, token, verdict
 
 a, b, c = peers = cluster(3)

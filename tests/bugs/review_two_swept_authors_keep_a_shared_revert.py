@@ -1,7 +1,6 @@
 """Two agents each take back the same run of a lawyer. Both are taken back as authors, and the lawyer's edit stays away."""
 
-from _known import give_up
-from _peers import new, ok, token, up, verdict
+from _peers import give_up, new, ok, token, up, verdict
 
 P = up()[0]
 ADA, BOB = token("ada"), token("bob")

@@ -1,7 +1,6 @@
 """Two agents each revert a lawyer's run, and each undoes its own revert, so the edit shows. Taking back both agents removes it."""
 
-from _known import give_up
-from _peers import new, ok, token, up, verdict
+from _peers import give_up, new, ok, token, up, verdict
 
 P = up()[0]
 ADA, BOB = token("ada"), token("bob")

@@ -1,7 +1,6 @@
 """The undo of an author's take-back leaves their revert lifted, if the same revert was since made and lifted again."""
 
-from _known import give_up
-from _peers import new, ok, token, up, verdict
+from _peers import give_up, new, ok, token, up, verdict
 
 P = up()[0]
 ADA, BOB = token("ada"), token("bob")

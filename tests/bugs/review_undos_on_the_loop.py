@@ -2,8 +2,9 @@
 
 # needs: release
 
+from _live import Live
 from _peers import new, ok, token, up, verdict
-from _service import Live, Watch
+from _probes import Watch
 
 p = up()[0]
 ada, ann, cy = token("ada"), token("ann"), token("cy")
@@ -33,10 +34,10 @@ def tangled(is_undone):
 
 
 def live_undo(doc, edit):
-    live = Live(p, ann, doc)
+    live = Live(p, doc, ann, 60)
     span = {"first": edit["change"], "last": edit["change"]}
-    live.send({"undo": {"n": 1, "run": edit["run"], "base": live.expect("welcome")["version"], **span}})
-    while live.expect("change").get("n") != 1:
+    live.send({"undo": {"n": 1, "run": edit["run"], "base": live.get("welcome")["version"], **span}})
+    while live.get("change").get("n") != 1:
         pass
 
 

@@ -1,6 +1,6 @@
 """On each side of a partition, an edit is taken back with `original`, and then its whole run. After the heal it is `exact`."""
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)

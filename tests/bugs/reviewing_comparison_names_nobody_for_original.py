@@ -4,8 +4,8 @@ The comparison has a hunk for that with no `by`.
 In the control Kim reverts Lee's deletion.
 """
 
-from _known import cluster, give_up
-from _peers import new, ok, token, verdict
+from _cluster import cluster
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 a = cluster()[0]

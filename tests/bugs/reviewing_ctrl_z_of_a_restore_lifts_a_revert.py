@@ -4,8 +4,8 @@ Ada's Ctrl-Z of her restore brings the agent's words back, against the reviewer'
 In the control Ada presses Ctrl-Z before the reviewer acts.
 """
 
-from _known import cluster, give_up, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import call, give_up, new, ok, token, verdict
 
 peer, ada, bob, bot = cluster()[0], token("ada"), token("bob"), token("bot", "agent")
 

@@ -4,8 +4,8 @@ At the heal the first try takes the run back again, so one key acts twice and a 
 In the control the cut-off server gets no try.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 ADA, BOT = token("ada"), token("bot", "agent")
 a, b, c = P = cluster()

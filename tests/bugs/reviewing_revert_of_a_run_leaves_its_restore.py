@@ -4,8 +4,8 @@ if the restore arrives after the revert, or if the run is named by its `first` a
 In the controls the agent deletes the sentence by a quote.
 """
 
-from _known import cluster, cut, give_up, heal, settle, text, until
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, give_up, new, ok, token, until, verdict
 
 ADA, BOT = token("ada"), token("bot", "agent", "--reviewer")
 a, b, c = P = cluster()

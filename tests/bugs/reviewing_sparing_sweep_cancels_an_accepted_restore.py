@@ -4,8 +4,8 @@
 In the control the agent makes the same change by a quote.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 peer, ada = cluster()[0], token("ada")
 

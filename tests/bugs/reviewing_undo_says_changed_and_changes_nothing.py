@@ -4,8 +4,8 @@
 In the control nobody overwrites the word, and the restore has been undone.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, BOT, KIM, LEE = token("ada"), token("bot", "agent"), token("kim"), token("lee")
 a = cluster()[0]

@@ -3,8 +3,8 @@ what she read. Once the revert is undone, `is liable` counts as accepted by her,
 
 In the control nobody takes the run back."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 ADA, KIM, BOT = token("ada"), token("kim"), token("bot", "agent")
 TEXT = "The Supplier pays for delay.\n"

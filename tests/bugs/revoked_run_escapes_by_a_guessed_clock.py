@@ -10,8 +10,8 @@ import os
 import signal
 import time
 
-from _known import ADMIN, cluster, cut, heal, settle
-from _operate import preload
+from _cluster import ADMIN, cluster, cut, heal, settle
+from _faults import preload
 from _peers import new, ok, token, verdict
 
 source = (

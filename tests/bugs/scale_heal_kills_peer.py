@@ -8,19 +8,19 @@ import resource
 import signal
 import time
 
-from _peers import call, new, ok, token
-from _replica import ADA, end, ready, safe, server, start, tell, until
+from _cluster import ADA, ready, safe, server, start, tell
+from _peers import call, end, new, ok, token, until
 from _scale import dice, most_mib, prose
 
 COUNT = 7
 P = [server(i + 1) for i in range(COUNT)]
-start(P, P[:3])
+# What a peer takes by itself under the limit below, which it would have to see at its start.
+start(P, P[:3], "--memory-mib", "512")
 ready(*P)
 safe(P[0], COUNT)
 *rest, lone = P
 for p in P:
-    resource.prlimit(p["proc"].pid, resource.RLIMIT_DATA, (2 << 30, 2 << 30))
-    p["pid"] = p["proc"].pid
+    resource.prlimit(p.process.pid, resource.RLIMIT_DATA, (2 << 30, 2 << 30))
 lawyers = [token("lawyer%d" % i) for i in range(12)]
 text = prose(2_000_000)
 doc, base = new(P[0], ADA, text, replicas=COUNT)
@@ -40,7 +40,7 @@ def write(p, base, count, delete, insert):
 
 
 base = write(P[0], base, 1_200_000, 1, " a ")
-safe(P[0], COUNT, 60)
+safe(P[0], COUNT, seconds=60)
 [ok(p, ADA, doc + "?brief=true") for p in P]
 tell(signal.SIGSTOP, lone)
 time.sleep(3)
@@ -52,7 +52,7 @@ write(lone, base, 60_000, 0, ">")
 print("%d replicas, and 60,000 edits on each side. The cut-off peer has taken %d MiB so far." % (COUNT, most_mib(lone)))
 tell(signal.SIGCONT, *rest)
 began = time.time()
-dead = lambda: [p["machine"] for p in P if p["proc"].poll() is not None]
+dead = lambda: [p["machine"] for p in P if p.process.poll() is not None]
 until(lambda: dead() or len({call(p, ADA, doc + "?brief=true")[1].get("version") for p in P}) == 1, 60)
 if dead():
     end("{} died {:.0f} s after the heal".format(" and ".join(dead()), time.time() - began))

@@ -3,24 +3,24 @@ So do the keys that were on their way during a large restore."""
 
 # needs: time, release, memory
 
-from _operate import ADA, cluster, end, mint, need
-from _peers import call, new, ok
+from _cluster import ADA, servers
+from _peers import call, end, need, new, ok, token
 from _scale import dice, loop_cpu, prose
 
-P, TEXT, LAWYERS, runs = cluster(), prose(1_000_000), [mint(f"l{n}") for n in range(12)], []
+P, TEXT, LAWYERS, runs = servers(), prose(1_000_000), [token(f"l{n}") for n in range(12)], []
 doc, base = new(P[0], ADA, TEXT)
 original = base
 
 
 def work_of(name, requests):
     """The most processor time that any replica's event loop takes, until all hold what the requests wrote."""
-    before = [loop_cpu(p["proc"].pid) for p in P]
+    before = [loop_cpu(p.process.pid) for p in P]
     for who, path, body in requests:
         status, reply = call(P[1], who, doc + path, body, timeout=400)
         need(status in (200, 202), f"{name} gave {status}")
     for p in P:
         call(p, ADA, f"{doc}?brief=true&wait_ms=60000&after={reply['version']}", timeout=400)
-    work = max(loop_cpu(p["proc"].pid) - began for p, began in zip(P, before, strict=True))
+    work = max(loop_cpu(p.process.pid) - began for p, began in zip(P, before, strict=True))
     print(f"{name} took {work:.1f} s of an event loop", flush=True)
     return work, reply["version"]
 

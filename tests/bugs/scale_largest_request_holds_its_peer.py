@@ -1,13 +1,12 @@
 """A peer applies a request of 100,000 edits on its event loop in one piece, and nobody's typing is answered meanwhile."""
 
-# open, shows sometimes: K65
-# needs: release, time
+# open: K65
+# needs: release, time, speed
 
 import threading
 
-from _peers import call, new, token, up, verdict
+from _peers import call, give_up, new, token, up, verdict
 from _scale import loop_cpu, prose
-from _service import fail
 
 [peer], ada, text = up(1), token("ada"), prose(3_000_000)
 doc, base = new(peer, ada, text)
@@ -21,6 +20,6 @@ while writer.is_alive():
     held = max(held, loop_cpu(peer["pid"]) - began)
     writer.join(0.005)
 if replies[0][0] not in (200, 202):
-    fail(f"the edits gave {replies[0][0]}")
+    give_up(f"the edits gave {replies[0][0]}")
 print(f"the loop worked for {held:.2f} s during one health call")
 verdict(held > 0.05)

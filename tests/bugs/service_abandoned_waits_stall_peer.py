@@ -7,7 +7,7 @@ number squared.
 import time
 
 from _peers import new, token, up, verdict
-from _service import Watch, more_files, raw, text
+from _probes import Watch, more_files, raw, text
 
 more_files()
 p = up()[0]

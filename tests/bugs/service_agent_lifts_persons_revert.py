@@ -3,7 +3,7 @@ reverts.
 """
 
 from _peers import call, new, ok, token, up, verdict
-from _service import text
+from _probes import text
 
 p = up()[0]
 ada, agent, other = token("ada"), token("drafter", "agent"), token("second", "agent")

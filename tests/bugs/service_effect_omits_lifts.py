@@ -1,7 +1,7 @@
 """The effect of taking back an author leaves out what lifting that author's reverts did to the text."""
 
 from _peers import new, ok, token, up, verdict
-from _service import text
+from _probes import text
 
 p = up()[0]
 ada, ben, agent = token("ada"), token("ben"), token("drafter", "agent", "--reviewer")

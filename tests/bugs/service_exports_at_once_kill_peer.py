@@ -5,8 +5,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from _peers import call, new, token, up, verdict
+from _probes import mib
 from _scale import prose
-from _service import mib
 
 p = up()[0]
 lawyers = [token(f"lawyer{n}", "person", "--read-only") for n in range(8)]

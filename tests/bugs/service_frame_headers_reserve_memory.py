@@ -6,8 +6,9 @@ allocate 2 GiB.
 
 import struct
 
+from _live import Live
 from _peers import new, token, up, verdict
-from _service import Live, alive, mib
+from _probes import alive, mib
 
 p = up()[0]
 ada = token("ada")
@@ -15,10 +16,10 @@ doc, _ = new(p, ada, "Terms")
 sockets, most = [], 0
 try:
     while len(sockets) < 100:
-        sockets.append(Live(p, None, doc))
-        sockets[-1].s.sendall(struct.pack("!BBQI", 0x81, 0xFF, 32 << 20, 0) + b"{")
+        sockets.append(Live(p, doc, None, 60))
+        sockets[-1].sock.sendall(struct.pack("!BBQI", 0x81, 0xFF, 32 << 20, 0) + b"{")
         most = max(most, mib(p, "VmData"))
 except OSError:
     pass
 print(f"{len(sockets)} sockets sent 15 bytes each; the peer had allocated {most} MiB; alive: {alive(p)}")
-verdict(not alive(p) or Live(p, ada, doc).expect("welcome")["text"] != "Terms")
+verdict(not alive(p) or Live(p, doc, ada, 60).get("welcome")["text"] != "Terms")

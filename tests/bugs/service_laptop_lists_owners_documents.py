@@ -2,17 +2,20 @@
 documents.
 """
 
-from _peers import call, new, ok, token, up, verdict
-from _service import laptop, text
+from _cluster import laptop, ready, servers, start
+from _peers import call, new, ok, token, verdict
+from _probes import text
 
-peers = up(3)
+peers = servers()
 ada, bob, agent, admin = token("ada"), token("bob"), token("drafter", "agent"), token("ops", "admin")
 new(peers[0], ada, "open", title="Open to all")
 new(peers[0], ada, "secret", title="Takeover of Acme", authors=["ada"])
 ok(peers[0], agent, "/me")
 bobs, _ = new(peers[0], bob, "Pay within 30 days.", title="Bob's terms", authors=["bob", "drafter"])
 ok(peers[0], agent, bobs + "/edits", {"edits": [{"find": "30", "replace": "90"}]})
-own = laptop(peers, "ada")
+own, _ = laptop(4, "ada")
+start([own], peers[:1])
+ready(own)
 bad = False
 for path in ("/docs", "/docs?q=acme"):
     there, here = (ok(p, agent, path) for p in (peers[0], own))

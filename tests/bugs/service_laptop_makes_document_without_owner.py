@@ -2,20 +2,20 @@
 laptop, so it must be made on a server, and be refused while none is in reach.
 """
 
-from _known import Peer, cluster, cut, heal, need, text, until
-from _peers import call, token, verdict
+from _cluster import Peer, cluster, cut, heal, text
+from _peers import call, token, until, verdict, wait_for
 
 P, L, BOT = cluster(3), Peer("lap", "lee"), token("bot", "agent")
 L.join = P
 L.start()
 is_ready = lambda: call(L, "", "/health")[1].get("ready")
-need(is_ready, 20, "the laptop is not ready")
+wait_for(is_ready, 20, "the laptop is not ready")
 new = lambda *authors: {"title": "t", "text": "Pay in 30 days.", "authors": authors, "wait_ms": 0}
 cut([L], P)
-need(lambda: not is_ready(), 20, "the laptop is not cut off")
+wait_for(lambda: not is_ready(), 20, "the laptop is not cut off")
 offline = [call(L, BOT, "/docs", new(*authors))[0] for authors in (["bob"], ["bob", "lee"])]
 heal()
-need(is_ready, 20, "the laptop is not back")
+wait_for(is_ready, 20, "the laptop is not back")
 keyed = {**new("bob"), "key": "k", "wait_ms": 2000}
 made = until(lambda: (reply := call(L, BOT, "/docs", keyed)[1]).get("saved") and reply, 30)
 print("offline:", offline, "| online:", made)

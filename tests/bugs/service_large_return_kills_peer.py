@@ -3,8 +3,8 @@
 # needs: release, memory
 
 from _peers import call, ok, verdict
+from _probes import alive, mib
 from _scale import prose
-from _service import alive, mib
 from _word import ADA, P, p, word_file
 
 

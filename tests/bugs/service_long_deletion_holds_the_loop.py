@@ -4,9 +4,9 @@ many words, or restoring a version from before it, stops the whole peer for seco
 
 # needs: release
 
-from _peers import call, new, ok, token, up, verdict
+from _peers import call, give_up, new, ok, token, up, verdict
+from _probes import Watch
 from _scale import prose, rework
-from _service import Watch, fail
 
 p = up()[0]
 ada, bot = token("ada"), token("bot", "agent")
@@ -28,7 +28,7 @@ def held(name, edit, schedule=SCHEDULE, runs=3):
 
 
 if held("replaced by one letter", lambda size: {"at": len(TERMS), "delete": size, "insert": "x"}):
-    fail("the control")
+    give_up("the control")
 delete = lambda size: {"at": len(TERMS), "delete": size, "insert": ""}
 deletion = held("deleted", delete) | held("a shorter one deleted", delete, SHORT_LINES, 5)
 verdict(held("restored", lambda _: {"restore": "original"}) or deletion)

@@ -7,8 +7,9 @@ import os
 import socket
 import urllib.parse
 
+from _live import Live
 from _peers import call, new, token, up, verdict
-from _service import UPGRADE, Live, address, homes
+from _probes import UPGRADE, address, homes
 
 peers = up(4)
 ada = token("ada")
@@ -19,13 +20,17 @@ agent = token(
 )
 statuses = [call(p, agent, doc + "/search?q=" + urllib.parse.quote("\U00020000" * 1_000))[0] for p in (held[0], other)]
 print("a search of 1,000 characters with a token for 100 documents, on a replica and passed on:", statuses)
-adas = Live(other, ada, doc)
-adas.expect("welcome")
+adas = Live(other, doc, ada, 60)
+adas.get("welcome")
 with socket.create_connection(address(other), 10) as s:
     s.sendall(
         f"GET /v1{doc}/live HTTP/1.1\r\nCookie: {base64.b64encode(os.urandom(75_000)).decode()}\r\n{UPGRADE}".encode()
     )
     s.recv(100)
-ended = adas.next(2) is None
+adas.sock.settimeout(2)
+try:
+    ended = "closed" in adas.next()
+except TimeoutError:
+    ended = False
 print("a stranger's long header ended Ada's socket:", ended)
 verdict(ended or statuses != [200, 200])

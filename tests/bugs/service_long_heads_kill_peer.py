@@ -6,7 +6,7 @@ import contextlib
 import socket
 
 from _peers import new, token, up, verdict
-from _service import UPGRADE, address, alive, mib, more_files
+from _probes import UPGRADE, address, alive, mib, more_files
 
 more_files()
 p = up()[0]

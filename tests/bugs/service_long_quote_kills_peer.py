@@ -9,7 +9,7 @@ import json
 import time
 
 from _peers import new, ok, token, up, verdict
-from _service import Watch, address
+from _probes import Watch, address
 
 p = up()[0]
 ada, bad = token("ada"), False

@@ -6,7 +6,7 @@ import os
 import socket
 
 from _peers import TMP, new, token, up, verdict
-from _service import UPGRADE, address, alive, text
+from _probes import UPGRADE, address, alive, text
 
 peers = up(5)
 ada = token("ada")

@@ -8,7 +8,7 @@ import base64
 import random
 
 from _peers import new, ok, token, up, verdict
-from _service import Watch
+from _probes import Watch
 
 p = up()[0]
 ada, ben, agent, rng, worst = token("ada"), token("ben"), token("drafter", "agent"), random.Random(1), 0

@@ -7,7 +7,7 @@ takes over 2 GiB.
 import http.client
 
 from _peers import new, token, up, verdict
-from _service import Watch, address
+from _probes import Watch, address
 
 p = up()[0]
 reader = token("search", "agent", "--read-only")

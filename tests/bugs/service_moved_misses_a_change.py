@@ -3,7 +3,7 @@ say so.
 """
 
 from _peers import new, ok, token, up, verdict
-from _service import text
+from _probes import text
 
 p = up()[0]
 ada, ben, agent, bad = token("ada"), token("ben"), token("drafter", "agent"), False

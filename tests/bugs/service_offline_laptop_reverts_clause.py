@@ -3,15 +3,17 @@
 import subprocess
 from pathlib import Path
 
-from _check import until
-from _peers import TMP, R, call, new, ok, token, verdict
-from _service import laptop, servers, start, stop, text
+from _cluster import kill, laptop, ready, servers, start
+from _peers import R, call, new, ok, token, verdict, wait_for
+from _probes import text
 
 TERMS = "1. Fees. Pay within 30 days.\n\n2. Term. One year.\n\n3. Notices. By post.\n"
 peers = servers()
 ada, agent = token("ada"), token("drafter", "agent")
 doc, _ = new(peers[0], ada, TERMS)
-own = laptop(peers, "ada")
+own, _ = laptop(4, "ada")
+start([own], peers[:1])
+ready(own)
 subprocess.run([R, "pin", doc[6:], "--url", own["url"], "--token", ada], check=True, capture_output=True)
 
 
@@ -25,16 +27,16 @@ edit(peers[0], agent, whole, "One year", "Two years")
 ok(peers[0], agent, f"{doc}/runs/{whole}/close", {})
 partial = ok(peers[0], ada, doc + "/runs", {"label": "Partial"})["run"]
 edit(peers[0], ada, partial, "post", "fax")
-until(lambda: "fax" in text(own, ada, doc), "the laptop to catch up")
+wait_for(lambda: "fax" in text(own, ada, doc), 30, "the laptop to catch up")
 last = int(ok(own, ada, doc + "/edits", {"edits": [{"find": "Fees", "replace": "Price"}]})["run"], 16)
 # It trusts a close once it has heard from the homes after getting it, and then stores the version that it had.
 varint = bytes(last >> at & 127 | 128 * (last >> at > 127) for at in range(0, last.bit_length(), 7))
-until(lambda: any(varint in it.read_bytes() for it in Path(TMP, "ada").glob("**/*ends")), "the laptop's check", 120)
-own["child"].terminate()
-own["child"].wait()
+wait_for(lambda: any(varint in it.read_bytes() for it in Path(own.dir).glob("**/*ends")), 120, "the laptop's check")
+own.process.terminate()
+own.process.wait()
 edit(peers[0], ada, partial, "By", "Only by")
-stop(*peers)
-start(own)
+kill(*peers)
+own.start()
 
 
 def revert(run, clause):
@@ -45,8 +47,8 @@ def revert(run, clause):
 
 ok(own, ada, f"{doc}/runs/{partial}/close?stale=true", {"wait_ms": 1000})
 statuses = [revert(whole, "1"), revert(partial, "3")]
-stop(own)
-start(own)
+kill(own)
+own.start()
 statuses += [revert(whole, "2"), revert(partial, "3")]
 now = text(own, ada, doc + "?stale=true")
 print(repr(now))

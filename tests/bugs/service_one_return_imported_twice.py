@@ -1,7 +1,7 @@
 """Two lawyers import the same returned file at once, on two peers. Both imports stand, so all that the other side added shows twice."""
 
 from _peers import ok, token, verdict
-from _service import at_once
+from _probes import at_once
 from _word import ADA, PEERS, Doc, P, altered, control, p, word_file
 
 BOB, RIGHT = token("bob"), "Pay within 30 days. No set-off applies.\nThe cap is $500 in all.\n"

@@ -2,8 +2,7 @@
 
 import time
 
-from _peers import new, ok, token, up, verdict
-from _service import fail
+from _peers import give_up, new, ok, token, up, verdict
 
 p = up()[0]
 ada, ben = token("ada"), token("ben")
@@ -13,7 +12,7 @@ for number in range(10):
     page = ok(p, ada, "/docs?limit=2" + cursor)
     seen += [d["id"] for d in page["docs"]]
     if page["unreachable"]:
-        fail("a peer is unreachable")
+        give_up("a peer is unreachable")
     if number == 0:
         ok(p, ben, f"/docs/{made[0]}/edits", {"edits": [{"find": "30", "replace": "60"}]})
         time.sleep(0.5)

@@ -5,7 +5,7 @@ for good.
 import time
 
 from _peers import new, ok, token, up, verdict
-from _service import at_once
+from _probes import at_once
 
 peers = up()
 agent, seen = token("drafter", "agent"), []

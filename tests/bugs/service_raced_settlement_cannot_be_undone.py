@@ -3,7 +3,7 @@
 import time
 
 from _peers import new, ok, token, up, verdict
-from _service import at_once, text
+from _probes import at_once, text
 
 a, b, c = up()
 ada, ben, agent = token("ada"), token("ben"), token("drafter", "agent")

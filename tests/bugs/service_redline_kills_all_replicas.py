@@ -5,7 +5,7 @@ replica.
 # needs: release, memory
 
 from _peers import call, new, ok, token, up, verdict
-from _service import alive, homes, mib, text
+from _probes import alive, homes, mib, text
 
 peers = up(4)
 ada, agent = token("ada"), token("drafter", "agent")

@@ -2,8 +2,7 @@
 clean text a change that the other side has never seen.
 """
 
-from _peers import call, new, ok, verdict
-from _service import fail
+from _peers import call, give_up, new, ok, verdict
 from _word import ADA, P, parts
 
 TERMS, PRICES = "Pay within 30 days.\n\n", "|a" * 20 + "|\n" + "|-" * 20 + "|\n" + ("|1" * 20 + "|\n") * 40_000
@@ -29,5 +28,5 @@ def writes_when_refused(drops_prices_first):
 
 
 if writes_when_refused(False):
-    fail("the control")
+    give_up("the control")
 verdict(writes_when_refused(True))

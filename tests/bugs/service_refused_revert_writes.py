@@ -1,7 +1,7 @@
 """A revert of an author that is refused with a 4xx has already undone that author's reverts."""
 
 from _peers import call, new, ok, token, up, verdict
-from _service import text
+from _probes import text
 
 p = up()[0]
 ada, ben, agent = token("ada"), token("ben"), token("drafter", "agent", "--reviewer")

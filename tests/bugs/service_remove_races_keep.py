@@ -1,6 +1,6 @@
 """Two reviewers settle one place at once with `remove` and `keep`, and the text ends as neither chose."""
 
-from _known import cluster, cut, heal, text
+from _cluster import cluster, cut, heal, text
 from _peers import confirmed, new, ok, token, verdict
 
 a, b, c = peers = cluster(3)

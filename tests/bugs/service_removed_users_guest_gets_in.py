@@ -5,8 +5,13 @@ hear of it.
 import signal
 import time
 
-from _peers import call, new, ok, token, verdict
-from _service import fail, ready, servers, start, stop
+from _cluster import health, kill, servers
+from _peers import call, give_up, new, ok, token, verdict, wait_for
+
+
+def meet(*peers):
+    wait_for(lambda: all((it := health(p)).get("ready") and it["peers"] >= 3 for p in peers), 20, "no meeting")
+
 
 a, b, c = servers()
 T = {name: token(name) for name in ("ada", "eve", "max", "zed")}
@@ -14,15 +19,15 @@ docs = [new(a, T["ada"], "Secret.", authors=["ada", "eve"])[0] for _ in range(3)
 for doc in docs:
     ok(c, T["eve"], doc)
 time.sleep(0.5)
-c["child"].send_signal(signal.SIGSTOP)
-stop(a, b)
-ready([start(a), start(b)], 3)  # a and b lose their links to c
+c.process.send_signal(signal.SIGSTOP)
+kill(a, b)
+meet(a.start(), b.start())  # a and b lose their links to c
 for doc in docs:
     if not ok(a, T["ada"], doc + "/share", {"authors": ["ada"]})["saved"]:
-        fail("the removal was not saved")
+        give_up("the removal was not saved")
     ok(a, T["ada"], doc + "/edits", {"edits": [{"find": "Secret", "replace": "Written after Eve left"}]})
-stop(a, b)
-c["child"].send_signal(signal.SIGCONT)  # c now stands for the other side of a partition
+kill(a, b)
+c.process.send_signal(signal.SIGCONT)  # c now stands for the other side of a partition
 
 
 def share(who, doc, authors):
@@ -35,9 +40,9 @@ share("eve", docs[1], None)
 share("zed", docs[1], ["ada", "zed"])
 share("eve", docs[2], None)
 share("eve", docs[2], ["ada", "eve"])
-start(a)
-start(b)
-ready([a, b, c], 3)
+a.start()
+b.start()
+meet(a, b, c)
 time.sleep(3)
 bad = False
 for doc, story in zip(

@@ -9,8 +9,8 @@ import io
 import time
 import zipfile
 
-from _known import ADMIN, cluster, cut, give_up, heal, need, settle, until
-from _peers import call, new, ok, token, verdict
+from _cluster import ADMIN, cluster, cut, heal, settle
+from _peers import call, give_up, new, ok, token, until, verdict, wait_for
 
 P = a, b, c = cluster(3)
 ada, bot = token("ada"), token("bot", "agent")
@@ -19,7 +19,9 @@ ada, bot = token("ada"), token("bot", "agent")
 def goes_unnoticed(name, only_renames):
     eve = token(name)
     doc, _ = new(a, ada, "Pay within 30 days.\n\nLiability is capped.\n")
-    agree = lambda: need(lambda: len({call(p, ada, doc)[1].get("version") for p in P}) == 1, 30, "the copies differ")
+    agree = lambda: wait_for(
+        lambda: len({call(p, ada, doc)[1].get("version") for p in P}) == 1, 30, "the copies differ"
+    )
     run = ok(a, bot, doc + "/edits", {"edits": [{"find": "capped", "replace": "unlimited"}]})["run"]
     note = ok(a, ada, doc + "/comments", {"find": "30", "text": "We would go to 90."})["comment"]
     agree()

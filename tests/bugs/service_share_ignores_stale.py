@@ -4,15 +4,15 @@ there.
 
 import time
 
+from _cluster import kill, servers
 from _peers import call, new, ok, token, verdict
-from _service import servers, start, stop
 
 a, b, c = servers()
 ada, eve = token("ada"), token("eve")
 doc, _ = new(c, ada, "Pay within 30 days.", authors=["ada", "eve"])
 time.sleep(0.5)
-stop(a, b, c)
-start(c)
+kill(a, b, c)
+c.start()
 ok(c, ada, doc + "/rename?stale=true", {"title": "Fees", "wait_ms": 0})
 ok(c, ada, doc + "/edits?stale=true", {"edits": [{"find": "30", "replace": "60"}], "wait_ms": 0})
 status, reply = call(c, ada, doc + "/share?stale=true", {"authors": ["ada"], "wait_ms": 500})

@@ -8,8 +8,9 @@ import http.client
 import json
 import time
 
+from _live import Live
 from _peers import token, up, verdict
-from _service import Live, address, alive, mib
+from _probes import address, alive, mib
 
 p = up()[0]
 ada, sockets, most = token("ada"), [], 0
@@ -24,11 +25,11 @@ try:
         if "id" not in made:
             time.sleep(0.5)
             continue
-        sockets.append(Live(p, ada, "/docs/" + made["id"], write_only=True))
+        sockets.append(Live(p, "/docs/" + made["id"], ada, 60, write_only=True))
         most = max(most, mib(p))
         if most > 1_500:
             break
 except (OSError, http.client.HTTPException):
     pass
 print(f"{len(sockets)} idle sockets; the peer held {most} MiB, with --memory-mib at 512; alive: {alive(p)}")
-verdict(not sockets or most > 1_500 or not alive(p) or "welcome" not in (sockets[0].next() or {}))
+verdict(not sockets or most > 1_500 or not alive(p) or "welcome" not in sockets[0].next())

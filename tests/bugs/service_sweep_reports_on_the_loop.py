@@ -5,7 +5,7 @@ another thread.
 # needs: release
 
 from _peers import new, ok, token, up, verdict
-from _service import Watch, text
+from _probes import Watch, text
 
 p = up()[0]
 ada, ben, agent, LINES = token("ada"), token("ben"), token("drafter", "agent"), 40_000

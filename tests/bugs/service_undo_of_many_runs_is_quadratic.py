@@ -6,18 +6,19 @@ undo kills the peer.
 
 import time
 
+from _live import Live
 from _peers import call, new, ok, token, up, verdict
-from _service import Live, Watch, text
+from _probes import Watch, text
 
 p = up()[0]
 ada, agent, RUNS = token("ada"), token("drafter", "agent"), 17_000
 doc, version = new(p, ada, "word. " * RUNS)
-writer = Live(p, agent, doc, write_only=True)
+writer = Live(p, doc, agent, 60, write_only=True)
 for first in range(0, RUNS, 50):
     edit = lambda n: {"edit": {"n": 2 * n + 2, "base": version, "splices": [{"at": 6 * n, "insert": "new "}]}}
     writer.send(*[m for n in range(first, first + 50) for m in ({"open": {"n": 2 * n + 1}}, edit(n))])
     for _ in range(50):
-        writer.expect("change")
+        writer.get("change")
 sweep = ok(p, ada, "/sweeps", {"author": "drafter", "wait_ms": 60_000})["sweep"]
 with Watch(p) as undoing:
     status = call(p, ada, f"/sweeps/{sweep}/undo", {"wait_ms": 60_000})[0]

@@ -7,7 +7,7 @@ kills the peer.
 import time
 
 from _peers import new, ok, token, up, verdict
-from _service import alive, mib, raw
+from _probes import alive, mib, raw
 
 p = up()[0]
 ada, agent, reader = token("ada"), token("drafter", "agent"), token("search", "agent", "--read-only")

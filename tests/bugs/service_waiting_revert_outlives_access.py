@@ -4,8 +4,9 @@ document.
 
 import time
 
-from _peers import new, ok, token, verdict
-from _service import fail, raw, servers, start, stop, text
+from _cluster import kill, servers
+from _peers import give_up, new, ok, token, verdict
+from _probes import raw, text
 
 a, b, c = servers()
 ada, admin, bad = token("ada"), token("ops", "admin"), False
@@ -18,15 +19,15 @@ for name in ("eve", "max", "kim"):  # Kim keeps her rights
     ok(c, ada, doc + "/edits", {"run": run, "edits": [{"find": "30", "replace": "60"}]})
     cases.append((name, tok, doc, run))
 time.sleep(1)
-stop(c)
+kill(c)
 time.sleep(0.5)  # the runs are open on c, so a revert has to wait for it
 waiting = [raw(a, tok, doc + "/reverts", {"run": run, "wait_ms": 40_000}) for _, tok, doc, run in cases]
 time.sleep(1)
 print("Eve's token is revoked, saved:", ok(a, admin, "/tokens/revoke", {"token": cases[0][1]})["saved"])
 print("Max is removed, saved:", ok(a, ada, cases[1][2] + "/share", {"authors": ["ada"]})["saved"])
 if any("60" not in text(a, ada, doc) for _, _, doc, _ in cases):
-    fail("the reverts did not wait")
-start(c)
+    give_up("the reverts did not wait")
+c.start()
 for (name, _, doc, _), s in zip(cases, waiting, strict=False):
     reply = s.recv(9999).decode()
     now = text(a, ada, doc)

@@ -1,8 +1,8 @@
 """An agent reverts its second run, and Lee takes back the agent. Kim undoes both, and the first run is accepted. A sparing sweep
 of Kim leaves the second, which nobody accepted. In the control the sweep spares nothing."""
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 LEE = token("lee")
 a = cluster()[0]

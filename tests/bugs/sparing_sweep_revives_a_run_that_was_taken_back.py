@@ -4,8 +4,8 @@ again. A sparing sweep of Kim brings the second back, though nobody accepted it,
 In the control the sweep spares nothing.
 """
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 LEE = token("lee")
 a = cluster()[0]

@@ -3,8 +3,8 @@
 No fault. The first sweep is the control.
 """
 
-from _known import cluster, give_up, text
-from _peers import confirmed, new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import confirmed, give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN = token("ada"), token("ben")

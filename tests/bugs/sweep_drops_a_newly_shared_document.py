@@ -4,7 +4,7 @@ gets the step has yet to hear of that share.
 
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import call, new, ok, token
 from _user import Cases
 

@@ -10,19 +10,19 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import _known
-from _known import cluster, settle, text
+import _cluster
+from _cluster import cluster, settle, text
 from _peers import new, ok, token, verdict
 
 N, FAR = int(os.environ.get("DOCS", "600")), []
 
 
 def gate(peer, conn):
-    who = _known.caller_of(conn)
+    who = _cluster.caller_of(conn)
     return lambda: time.sleep(0.04) if who in FAR or peer in FAR else None
 
 
-_known.Peer.gate = gate
+_cluster.Peer.gate = gate
 P = cluster(5)
 ADA, BOT = token("ada"), token("bot", "agent")
 

@@ -4,8 +4,8 @@ in the other document. The person's `resume` then says `complete`, and the agent
 the sweep there itself, and undo that as its own.
 """
 
-from _known import cluster, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import call, new, ok, token, verdict, wait_for
 
 P, BOB, BOT = cluster(3), token("bob"), token("bot", "agent")
 (one, _), (two, _) = new(P[0], BOB, "Pay in 30 days."), new(P[0], BOB, "Pay in 30 days.")
@@ -17,14 +17,14 @@ P[0].stop(), P[1].stop()
 ok(P[2], BOT, two + "/edits", {**edit, "wait_ms": 0})
 P[2].stop()
 P[0].start(), P[1].start()
-need(lambda: call(P[0], BOB, one)[0] == 200, 60, "the two servers do not answer")
+wait_for(lambda: call(P[0], BOB, one)[0] == 200, 60, "the two servers do not answer")
 sweep = ok(P[0], BOB, "/sweeps", {"author": "bot"})["sweep"]
 P[2].start()
 settle(P)
 statuses = [call(P[0], BOT, f"/sweeps/{sweep}/{step}", {})[0] for step in ("resume", "undo")]
 print("the agent's resume and undo:", statuses)
 resume = lambda: ok(P[0], BOB, f"/sweeps/{sweep}/resume", {"unsure": "take"})
-need(lambda: resume()["complete"], 60, "the sweep does not end")
+wait_for(lambda: resume()["complete"], 60, "the sweep does not end")
 resumed = resume()
 print("resume:", resumed["complete"], [it["state"] for it in resumed["docs"]], text(P[0], one), text(P[0], two))
 verdict(statuses != [403, 403] or "60" in text(P[0], two))

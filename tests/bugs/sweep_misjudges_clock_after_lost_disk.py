@@ -12,8 +12,8 @@ import os
 import shutil
 import time
 
-from _known import cluster, cut, heal, settle, text
-from _operate import preload
+from _cluster import cluster, cut, heal, settle, text
+from _faults import preload
 from _peers import new, ok, token, verdict
 
 IS_OLD, CONTROL, SWEEP = os.environ.get("CASE") == "old", os.environ.get("CONTROL"), os.environ.get("SWEEP")

@@ -12,9 +12,9 @@ import struct
 import subprocess
 import time
 
-from _known import ADMIN, Peer, R, cluster, cut, heal, need, settle, text
-from _operate import preload
-from _peers import TMP, new, ok, token, verdict
+from _cluster import ADMIN, Peer, cluster, cut, heal, settle, text
+from _faults import preload
+from _peers import TMP, R, new, ok, token, verdict, wait_for
 
 SLEEP_S, SLEPT = 20, open(TMP + "/slept", "wb", buffering=0)
 SLEPT.write(bytes(8))
@@ -50,7 +50,7 @@ def edit(peer, who, find, replace, **more):
 
 if os.environ.get("CASE") == "marks":
     run = ok(a, EVE, doc + "/runs", {"label": "work"})["run"]
-    need(lambda: edit(a, EVE, "Pay", "Remit", run=run)["saved"], 0, "not saved")
+    wait_for(lambda: edit(a, EVE, "Pay", "Remit", run=run)["saved"], 0, "not saved")
     saved = suspend(lambda: edit(a, EVE, "30", "60", run=run)["saved"])
     ok(c, ADMIN, "/tokens/revoke", {"token": EVE, "wait_ms": 300})
     time.sleep(2)
@@ -66,7 +66,7 @@ L = Peer("lap", "lee")
 L.join = P
 L.start()
 pin = [R, "pin", doc[6:], "--url", L["url"], "--token", L.token]
-need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 suspend(lambda: None, [L])
 sweep = ok(a, ADA, "/sweeps", {"author": "lee", "wait_ms": 500})
 time.sleep(5)
@@ -75,7 +75,7 @@ ok(L, L.token, f"{doc}/runs/{edit(L, L.token, 'low', 'high')['run']}/close", {"w
 time.sleep(int(os.environ.get("CUT_S", "32")))
 heal()
 settle(P)
-need(lambda: "high" in text(a, doc), 30, "the laptop stays away")
+wait_for(lambda: "high" in text(a, doc), 30, "the laptop stays away")
 time.sleep(3)
 resumed = ok(a, ADA, f"/sweeps/{sweep['sweep']}/resume", {})
 if "high" in text(a, doc) and [len(it["unsure"]) for it in resumed["docs"]] == [1]:

@@ -5,8 +5,8 @@ stands. In the control the run is opened on the laptop.
 
 # needs: time
 
-from _known import give_up, heal, need
-from _peers import ok, verdict
+from _cluster import heal
+from _peers import give_up, ok, verdict, wait_for
 from _roaming import ADA, BOT, cut_off, is_missed, office, write
 
 
@@ -20,7 +20,7 @@ def story(opens_on_server):
     heal()
     servers[2].start()
     sweep = lambda **more: ok(servers[0], ADA, "/sweeps", {"author": "bot", **more})
-    need(lambda: sweep(dry_run=True)["unreachable"] == [laptop.name], 30, "the laptop is not awaited")
+    wait_for(lambda: sweep(dry_run=True)["unreachable"] == [laptop.name], 30, "the laptop is not awaited")
     begun = sweep()
     laptop.start()
     return is_missed(servers, laptop, doc, begun)

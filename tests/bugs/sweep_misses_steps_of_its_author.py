@@ -3,8 +3,8 @@
 No fault. Each case has a control, which leaves out one step and must pass.
 """
 
-from _known import cluster, give_up, text
-from _peers import confirmed, new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import confirmed, give_up, new, ok, token, verdict
 
 P = cluster(3, relayed=False)[0]
 ADA, BEN = token("ada"), token("ben")

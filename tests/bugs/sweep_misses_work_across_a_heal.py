@@ -6,21 +6,21 @@ CONTROL=1 shares before the partition.
 import os
 import time
 
-import _known
-from _known import Peer, cut, heal, need, settle
-from _peers import call, new, ok, token, verdict
+import _cluster
+from _cluster import Peer, cut, heal, settle
+from _peers import call, new, ok, token, verdict, wait_for
 
 slow, gate, CONTROL = False, Peer.gate, os.environ.get("CONTROL")
 
 
 def slow_gate(self, conn):
-    held, who = gate(self, conn), _known.caller_of(conn)
+    held, who = gate(self, conn), _cluster.caller_of(conn)
     # At most 64 KiB each 0.1 s on each link between the two sides
     return lambda: (slow and (who in P[:2]) != (self in P[:2]) and time.sleep(0.1)) or held()
 
 
 Peer.gate = slow_gate
-P = _known.cluster(5)
+P = _cluster.cluster(5)
 ada, bob, bot = token("ada"), token("bob"), token("bot", "agent")
 ok(P[2], bob, "/me"), ok(P[2], bot, "/me")
 docs = [
@@ -39,7 +39,7 @@ for doc in docs:
     assert ok(P[2], ada, doc + "/share", {"authors": ["ada", "bob", "bot"]})["saved"]
 slow = True
 heal()
-need(lambda: call(P[2], bob, "/docs?limit=1&q=none")[1].get("unreachable") == [], 30, "no heal")
+wait_for(lambda: call(P[2], bob, "/docs?limit=1&q=none")[1].get("unreachable") == [], 30, "no heal")
 reply = call(P[2], bob, "/sweeps", {"author": "bot", "wait_ms": 60_000}, 90)[1]
 slow = False
 time.sleep(3)

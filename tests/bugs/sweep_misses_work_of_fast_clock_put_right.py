@@ -9,9 +9,9 @@ CONTROL=1 restarts it with its clock still fast.
 import os
 import time
 
-from _known import cluster, cut, give_up, heal, settle, text
-from _operate import preload
-from _peers import new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _faults import preload
+from _peers import give_up, new, ok, token, verdict
 
 CLOCK = preload(
     "#include <time.h>\n"

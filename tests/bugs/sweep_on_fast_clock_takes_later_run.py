@@ -10,9 +10,9 @@ import os
 import subprocess
 import time
 
-from _known import Peer, R, cluster, cut, heal, need, settle, text
-from _operate import preload
-from _peers import new, ok, token, verdict
+from _cluster import Peer, cluster, cut, heal, settle, text
+from _faults import preload
+from _peers import R, new, ok, token, verdict, wait_for
 
 CLOCK = preload(
     "#include <stdlib.h>\n#include <time.h>\n"
@@ -29,7 +29,7 @@ if ON_LAPTOP:
     writer.join, LEE = P, writer.token
     writer.start(env=skew(-600))
     pin = [R, "pin", doc[6:], "--url", writer["url"], "--token", LEE]
-    need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+    wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
 
 
 def run(find, replace):

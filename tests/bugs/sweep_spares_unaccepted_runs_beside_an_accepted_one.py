@@ -7,8 +7,8 @@ In the control each run has its own revert and undo.
 from collections.abc import Callable
 from itertools import count
 
-from _known import cluster, give_up, text
-from _peers import new, ok, token, verdict
+from _cluster import cluster, text
+from _peers import give_up, new, ok, token, verdict
 
 BOT, LEE, NAMES = token("bot", "agent"), token("lee"), count()
 FIRST = "Pay in 30 days.\nThe law is English.\nNotice is by post.\n"

@@ -10,8 +10,8 @@ import urllib.error
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from _known import cluster, cut, need, settle, text
-from _peers import R, call, new, ok, token, verdict
+from _cluster import cluster, cut, settle, text
+from _peers import R, call, new, ok, token, verdict, wait_for
 from _user import python_client
 
 ADA, BOT = token("ada"), token("bot", "agent")
@@ -20,7 +20,7 @@ doc, resent = new(a, ADA, "Pay in 30 days.")[0], {}
 ok(a, BOT, doc + "/edits", {"edits": [{"find": "30", "replace": "60"}]})
 settle(P)
 cut([a], [b, c])
-need(lambda: ok(a, ADA, "/sweeps", {"author": "bot", "dry_run": True})["unreachable"], 60, "no cut")
+wait_for(lambda: ok(a, ADA, "/sweeps", {"author": "bot", "dry_run": True})["unreachable"], 60, "no cut")
 
 
 class Proxy(BaseHTTPRequestHandler):

@@ -5,8 +5,8 @@ In the control the run was opened on the office's server.
 
 # needs: time
 
-from _known import give_up, heal, settle
-from _peers import ok, verdict
+from _cluster import heal, settle
+from _peers import give_up, ok, verdict
 from _roaming import ADA, BOT, cut_off, is_missed, office, write
 
 

@@ -5,9 +5,9 @@ lifts a revert that a reviewer has made since. The agent's words return, and nob
 import signal
 import time
 
-from _known import cluster, settle, text
-from _peers import ok, token
-from _user import Cases, give_up, python_client, quote
+from _cluster import cluster, settle, text
+from _peers import give_up, ok, token
+from _user import Cases, python_client, quote
 
 retract = python_client()
 P, cases, rae, sam = cluster(3, relayed=False), Cases(), token("Rae"), token("Sam")

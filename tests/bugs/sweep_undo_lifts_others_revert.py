@@ -8,8 +8,8 @@ import os
 import subprocess
 import time
 
-from _known import Peer, R, cluster, cut, heal, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import Peer, cluster, cut, heal, settle, text
+from _peers import R, call, new, ok, token, verdict, wait_for
 
 AGENT, CONTROL = os.environ.get("CASE") == "agent", os.environ.get("CONTROL")
 P = cluster(3)
@@ -36,7 +36,7 @@ else:
     laptop.join = P
     laptop.start()
     pin = [R, "pin", doc[6:], "--url", laptop["url"], "--token", laptop.token]
-    need(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
+    wait_for(lambda: subprocess.run(pin, capture_output=True, check=False).returncode == 0, 30, "no pin")
     cut([laptop], P)
     time.sleep(4)
     revert = ok(laptop, laptop.token, doc + "/reverts", {"run": run, "wait_ms": 300})["revert"]
@@ -44,9 +44,9 @@ else:
     has_arrived = lambda: any(it["revert"] == revert for it in ok(P[0], ADA, doc + "/reverts")["reverts"])
     if CONTROL:
         heal()
-        need(has_arrived, 30, "the revert did not arrive")
+        wait_for(has_arrived, 30, "the revert did not arrive")
     print(ok(P[0], ADA, undo, {})["complete"])
     heal()
-    need(has_arrived, 30, "the revert did not arrive")
+    wait_for(has_arrived, 30, "the revert did not arrive")
 print(repr(before), repr(text(P[0], doc)))
 verdict(text(P[0], doc) != before)

@@ -4,8 +4,8 @@ step about the checker on another server. Afterwards the run stands as no order 
 
 import time
 
-from _known import cluster, cut, heal, need, settle, text
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, cut, heal, settle, text
+from _peers import call, new, ok, token, verdict, wait_for
 
 a, b, c = peers = cluster(3)
 ADA, BOB = token("ada"), token("bob")
@@ -13,7 +13,7 @@ OLD, DRAFT = "Pay on the invoice date.\n", "Pay on first demand.\n"
 
 
 def agree(doc):
-    need(lambda: len({call(p, ADA, doc)[1].get("version") for p in peers}) == 1, 60, "the servers never agree")
+    wait_for(lambda: len({call(p, ADA, doc)[1].get("version") for p in peers}) == 1, 60, "the servers never agree")
 
 
 def story(name, is_checker_swept_before, races):

@@ -1,19 +1,16 @@
-"""A keyed restore is saved on an upgraded server. Its retry on one of release e710879b gets 404, not the receipt."""
+"""A keyed restore is saved on an upgraded server. Its retry on one of the last release gets 404, not the receipt."""
 
-# open: operator-4
-# needs: e710879b
+# needs: last
 
-import os
 import signal
 
-import _known
-from _known import cluster, settle
-from _peers import call, new, ok, token, verdict
+from _cluster import cluster, settle
+from _peers import LAST, call, new, ok, token, verdict
 
 ADA = token("ada")
 upgraded, _, old = P = cluster()
 old.stop(signal.SIGTERM)
-_known.R = os.environ["RETRACT_E710879B"]
+old.binary = LAST
 old.start()
 settle(P)
 doc, _ = new(upgraded, ADA, "Pay in 30 days.\n")

@@ -1,15 +1,15 @@
-"""An upgraded peer sends a file, with made-up names for its styles. A peer of e710879b takes the reply, and their new sub-clause 2.1
+"""An upgraded peer sends a file, with made-up names for its styles. A peer of the last release takes the reply, and their new sub-clause 2.1
 becomes clause 3 on every peer. In the controls one release does both."""
 
-# needs: e710879b
+# needs: last
 
 import base64
 import io
 import re
 import zipfile
 
-from _operate import ADA, end, need
-from _peers import ok
+from _cluster import ADA
+from _peers import end, need, ok
 from _upgrade import NEW, OLD, cluster_of, packed, word_file
 
 P, AT, NAMES = cluster_of(NEW, OLD, NEW), "http://schemas.openxmlformats.org/", ["FirmClause", "FirmItem"]

@@ -1,20 +1,18 @@
-"""An upgraded peer restates a cut, Backspace, Enter and paste as one move. One of e710879b must read and revert it alike.
+"""An upgraded peer restates a cut, Backspace, Enter and paste as one move. One of the last release must read and revert it alike.
 
 So it must the line end that a server keeps while a revert stands.
 """
-# needs: e710879b
+# needs: last
 
-import os
 import signal
 
-import _known
-from _known import cluster, settle, text, until
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import LAST, new, ok, token, until, verdict
 
 ADA, KIM = token("ada"), token("kim")
 upgraded, _, old = P = cluster()
 old.stop(signal.SIGTERM)
-_known.R = os.environ["RETRACT_E710879B"]
+old.binary = LAST
 old.start()
 settle(P)
 

@@ -1,20 +1,18 @@
-"""A restore is made in a run on an upgraded peer. One of e710879b says that it has reverted that run, and the restore stands.
+"""A restore is made in a run on an upgraded peer. One of the last release says that it has reverted that run, and the restore stands.
 
 That release must also read the line end that an upgraded server keeps for words which raced their paragraph's deletion.
 """
-# needs: e710879b
+# needs: last
 
-import os
 import signal
 
-import _known
-from _known import cluster, settle, text, until
-from _peers import new, ok, token, verdict
+from _cluster import cluster, settle, text
+from _peers import LAST, new, ok, token, until, verdict
 
 ADA, KIM = token("ada"), token("kim")
 upgraded, _, old = P = cluster()
 old.stop(signal.SIGTERM)
-_known.R = os.environ["RETRACT_E710879B"]
+old.binary = LAST
 old.start()
 settle(P)
 

@@ -1,17 +1,15 @@
 """A keyed create from a Word file with tracked changes, sent again to a peer of the other release, has those changes twice."""
 
-# needs: e710879b
+# needs: last
 
-import os
-
-from _operate import end, init, mint, ready, safe, server, start
-from _peers import R, ok
+from _cluster import init, ready, safe, server, start
+from _peers import LAST, R, end, ok, token
 from _word import Doc, deleted, inserted, p, symbol, word_file
 
 key = init("mixed")
-ada, ops, peers = mint("ada", key=key), mint("ops", "admin", key=key), [server(n, key=key) for n in range(11, 16)]
+ada, ops, peers = token("ada", key=key), token("ops", "admin", key=key), [server(n, key=key) for n in range(11, 16)]
 for index, peer in enumerate(peers):
-    start([peer], peers, binary=os.environ["RETRACT_E710879B"] if index % 2 else R)
+    start([peer], peers, binary=LAST if index % 2 else R)
 ready(*peers)
 safe(peers[0], 5, ops)
 

@@ -1,23 +1,22 @@
-"""A keyed import of a reply gets `cut_off` on an upgraded peer, and is saved by a retry on one of e710879b. The heal doubles it."""
-# needs: time, e710879b
+"""A keyed import of a reply gets `cut_off` on an upgraded peer, and is saved by a retry on one of the last release. The heal doubles it."""
+# needs: time, last
 
 import base64
 import io
-import os
 import zipfile
 
-import _known
-from _known import Peer, cut, give_up, heal, need, settle, text, until
-from _peers import FOUNDED, R, call, new, ok, token, verdict
+import _cluster
+from _cluster import FOUNDED, Peer, cut, heal, settle, text
+from _peers import LAST, R, call, give_up, new, ok, token, until, verdict, wait_for
 
-ADA, OLD, RIGHT = token("ada"), os.environ["RETRACT_E710879B"], "The Seller is not liable.\n"
+ADA, OLD, RIGHT = token("ada"), LAST, "The Seller is not liable.\n"
 
 
 def is_once(*binaries):
     FOUNDED.clear()
-    peers = [Peer(f"m{len(_known.ALL)}") for _ in binaries]
+    peers = [Peer(f"m{len(_cluster.ALL)}") for _ in binaries]
     for peer, binary in zip(peers, binaries, strict=True):
-        _known.R, peer.join = binary, peers
+        peer.binary, peer.join = binary, peers
         peer.start()
     settle(peers)
     doc, _ = new(peers[0], ADA, "The Seller is liable.\n")
@@ -28,7 +27,9 @@ def is_once(*binaries):
     settle(peers)
     cut(peers[:1], peers[1:])
     first = call(peers[0], ADA, doc + "/imports", body)[1].get("error", {})
-    need(lambda: call(peers[1], ADA, doc + "/imports?resent=true", body)[1].get("saved"), 30, "the retry is not saved")
+    wait_for(
+        lambda: call(peers[1], ADA, doc + "/imports?resent=true", body)[1].get("saved"), 30, "the retry is not saved"
+    )
     heal()
     settle(peers)
     until(lambda: text(peers[0], doc) != RIGHT, 5)

@@ -1,22 +1,20 @@
 """One keyed create from a Word file is taken by both releases on both sides of a cut, and has its text or its comments twice.
 The first file is the control. Further ones may be given as arguments."""
 
-# needs: time, e710879b
+# needs: time, last
 
 import base64
-import os
 import sys
 from pathlib import Path
 
-import _known
-from _known import Peer, cut, give_up, heal, settle, until
-from _peers import FOUNDED, R, call, ok, verdict
+from _cluster import FOUNDED, Peer, cut, heal, settle
+from _peers import LAST, R, call, give_up, ok, until, verdict
 from _word import ADA, Doc, cell, deleted, field, inserted, p, r, row, symbol, table, word_file
 
 FOUNDED.clear()
 peers = [Peer(f"m{index}") for index in range(3)]
-for peer, binary in zip(peers, (R, os.environ["RETRACT_E710879B"], R), strict=True):
-    _known.R, peer.join = binary, peers
+for peer, binary in zip(peers, (R, LAST, R), strict=True):
+    peer.binary, peer.join = binary, peers
     peer.start()
 settle(peers)
 
@@ -39,7 +37,6 @@ BODIES = [
 files = [word_file(it) for it in BODIES]
 files += [word_file(p("Sales.", '<w:r><w:commentReference w:id="0"/></w:r>'), comments=SAID)]
 files += [base64.b64encode(Path(it).read_bytes()).decode() for it in sys.argv[1:]]
-# This release cuts such a name, so here the two imports differ.
 files += [word_file(p("Sales."), styles=f'<w:style w:styleId="{"a" * 300}"/>')]
 
 cut(peers[:1], peers[1:])
@@ -61,10 +58,7 @@ for number, (docx, tries) in enumerate(zip(files, made, strict=True)):
         until(lambda: call(peers[0], ADA, f"{doc}?after={one['version']}")[0] == 200, 60) or give_up("no heal")
     got = contents(lambda rest: ok(peers[0], ADA, doc + rest))
     print(number, repr(got[0][:60]), got[1][:1], got[2:])
-    if docx == files[-1]:
-        wrong += [number] * ("repeated" not in str(ok(peers[0], ADA, doc + "/places")))
-    else:
-        wrong += [number] * (got != contents(Doc(docx, **{"from": "Acme"}).get) or got[1] == ["Say  4."])
+    wrong += [number] * (got != contents(Doc(docx, **{"from": "Acme"}).get) or got[1] == ["Say  4."])
 print("wrong:", wrong)
 if 0 in wrong:
     give_up("the control is wrong")

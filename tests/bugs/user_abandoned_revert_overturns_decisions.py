@@ -6,8 +6,8 @@ its undo lifts a colleague's revert.
 import subprocess
 import time
 
-from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import R, call, confirmed, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import R, call, confirmed, give_up, ok, token, wait_for
 from _user import Cases, quote
 
 P, cases = cluster(3), Cases()
@@ -67,7 +67,7 @@ trials = [
 ]
 settle(P)
 cut([A], [B, C])
-need(lambda: call(A, "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
+wait_for(lambda: call(A, "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
 done = [(name, it, doc, it(peers, doc, runs), text(B, doc)) for name, peers, it, doc, runs in trials]
 heal()
 time.sleep(1)

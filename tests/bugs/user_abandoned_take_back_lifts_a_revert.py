@@ -3,7 +3,7 @@
 import itertools
 import time
 
-from _known import cluster, cut, heal, settle, text
+from _cluster import cluster, cut, heal, settle, text
 from _peers import new, ok, strand, token
 from _user import Cases, quote
 

@@ -2,7 +2,8 @@
 reports success.
 """
 
-from _user import Cases, Firm, give_up, python_client
+from _peers import give_up
+from _user import Cases, Firm, python_client
 
 retract = python_client()
 firm, cases = Firm(), Cases()

@@ -2,9 +2,9 @@
 
 import warnings
 
-from _known import cluster
-from _peers import token
-from _user import Cases, give_up, python_client
+from _cluster import cluster
+from _peers import give_up, token
+from _user import Cases, python_client
 
 retract = python_client()
 peers = cluster(6, relayed=False)

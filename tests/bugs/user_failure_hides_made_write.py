@@ -9,8 +9,8 @@ import http.server
 import subprocess
 import threading
 
-from _peers import R
-from _user import Cases, Firm, Mcp, give_up, python_client, quote
+from _peers import R, give_up
+from _user import Cases, Firm, Mcp, python_client, quote
 
 retract = python_client()
 firm, cases = Firm(), Cases()

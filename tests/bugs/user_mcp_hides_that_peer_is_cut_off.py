@@ -1,7 +1,7 @@
 """MCP reads from a cut-off peer and does not say so: it gives an old text, and no `taken_back`."""
 
-from _known import cluster, cut, need, text
-from _peers import call, new, ok, token
+from _cluster import cluster, cut, text
+from _peers import call, new, ok, token, wait_for
 from _user import Cases, Mcp, quote
 
 P, cases = cluster(3), Cases()
@@ -9,11 +9,11 @@ lee = token("Lee")
 doc, _ = new(P[0], lee, "1. Fees. Pay in 30 days.\n2. Cap. It is $1,000.\n")
 agent = Mcp([P[0]["url"]], token("bot", "agent"))
 cases.check(
-    "in touch", "no warning", need(lambda: "out_of_touch" not in agent.tool("read", doc), 60, "it always warns")
+    "in touch", "no warning", wait_for(lambda: "out_of_touch" not in agent.tool("read", doc), 60, "it always warns")
 )
-need(lambda: text(P[1], doc), 60, "the document did not spread")
+wait_for(lambda: text(P[1], doc), 60, "the document did not spread")
 cut(P[:1], P[1:])
-need(
+wait_for(
     lambda: (
         not any(
             r["in_touch"]

@@ -2,7 +2,8 @@
 another edit since.
 """
 
-from _user import Cases, Firm, Mcp, give_up, quote
+from _peers import give_up
+from _user import Cases, Firm, Mcp, quote
 
 firm, cases = Firm(), Cases()
 mcp = Mcp(firm.urls, firm.agent)

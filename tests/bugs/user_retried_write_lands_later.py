@@ -7,9 +7,9 @@ partition, over later saved writes.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _known import cluster, cut, heal, settle
-from _peers import call, token
-from _user import Cases, give_up, python_client, quote
+from _cluster import cluster, cut, heal, settle
+from _peers import call, give_up, token
+from _user import Cases, python_client, quote
 
 retract = python_client()
 peers = cluster()

@@ -3,8 +3,8 @@
 import subprocess
 import time
 
-from _known import cluster, cut, need, settle, text
-from _peers import R, call, ok, token
+from _cluster import cluster, cut, settle, text
+from _peers import R, call, ok, token, wait_for
 from _user import Cases, python_client, quote
 
 retract = python_client()
@@ -43,7 +43,7 @@ def trial(name, peers, agents):
 docs = {agent: written(agent) for agent in "abcdef"}
 settle(P)
 cut(P[:1], P[1:])
-need(lambda: call(P[0], "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
+wait_for(lambda: call(P[0], "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
 time.sleep(1)
 trial("control, the cut-off peer is last", P[::-1], "abc")
 trial("it is first", P, "def")

@@ -9,8 +9,8 @@ import os
 import subprocess
 import time
 
-from _known import Peer, R, cluster, need, settle
-from _peers import call, new, ok, token, verdict
+from _cluster import Peer, cluster, settle
+from _peers import R, call, new, ok, token, verdict, wait_for
 
 
 def cli(peer, tok, *args):
@@ -26,7 +26,7 @@ for owner in "lee", "max":
     L.start()
     doc, _ = new(P[0], L.token, "My notes.")
     ok(P[0], L.token, doc + "/share", {"authors": [owner]})
-    need(lambda: cli(L, L.token, "pin", doc[6:]).returncode == 0, 30, "no pin")
+    wait_for(lambda: cli(L, L.token, "pin", doc[6:]).returncode == 0, 30, "no pin")
     laptops.append(L)
 settle(P)
 time.sleep(3)

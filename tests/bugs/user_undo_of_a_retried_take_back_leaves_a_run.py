@@ -6,8 +6,8 @@ that run reverted. The control lists the cut-off server last.
 import subprocess
 import time
 
-from _known import cluster, cut, give_up, heal, need, settle, text
-from _peers import R, call, ok, token
+from _cluster import cluster, cut, heal, settle, text
+from _peers import R, call, give_up, ok, token, wait_for
 from _user import Cases, quote
 
 P, cases = cluster(3), Cases()
@@ -39,7 +39,7 @@ trials = [
 ]
 settle(P)
 cut([A], [B, C])
-need(lambda: call(A, "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
+wait_for(lambda: call(A, "", "/health")[1].get("ready") is False, 30, "the peer never noticed")
 done = []
 for name, peers, how, author, doc, run in trials:
     command(peers, sam, "undo", doc[6:], command(peers, sam, "revert", doc[6:], run).split()[-1])

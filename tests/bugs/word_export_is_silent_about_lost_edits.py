@@ -3,14 +3,14 @@
 import glob
 import subprocess
 
-from _operate import ADA, cluster, edit, end, need, ready, safe, start, stop, until
-from _peers import TMP, R, call, new
+from _cluster import ADA, edit, ready, safe, servers, start, terminate
+from _peers import TMP, R, call, end, need, new, until
 
-peers = cluster()
+peers = servers()
 doc, _ = new(peers[0], ADA, "Pay in 30 days.\nThe term is one year.\n")
 need(edit(peers[0], ADA, doc, "one year", "SEVENTEEN years")[0] == 200, "not saved")
 safe(peers[0], 3)
-stop(*peers)
+terminate(*peers)
 for peer in peers:
     with open(glob.glob(peer["dir"] + "/log-*1")[0], "r+b") as log:
         log.seek(log.read().index(b"SEVENTEEN"))

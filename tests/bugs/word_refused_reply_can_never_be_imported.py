@@ -8,8 +8,8 @@ import io
 import time
 import zipfile
 
-from _known import cluster, cut, give_up, heal, settle
-from _peers import call, new, ok, strand, token, verdict
+from _cluster import cluster, cut, heal, settle
+from _peers import call, give_up, new, ok, strand, token, verdict
 
 ADA, BOB, P = token("ada"), token("bob"), cluster(3)
 

@@ -4,8 +4,8 @@ import base64
 import io
 import zipfile
 
+from _cluster import cluster, cut, heal, settle, text
 from _keys import is_once_or_marked
-from _known import cluster, cut, heal, settle, text
 from _peers import new, ok, token, verdict
 
 a, b, c = P = cluster()

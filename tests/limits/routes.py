@@ -89,11 +89,24 @@ def exchange(ada: Client, doc: str) -> bool:
     return bool(sent and unless_too_large(ada, f"{doc}/imports", {"docx": sent["docx"], "from": "Acme"}))
 
 
+def organise(ada: Client, doc: str) -> None:
+    ada.call("/v1/review")
+    ada.call("/v1/search?q=Acme")
+    matter = ada.call("/v1/matters", {"name": "Lease", "members": {"ben": "edit", "drafter": "edit"}})["matter"]
+    ada.call(f"{doc}/file", {"matter": matter})
+    for trashed in (True, False):
+        ada.call(f"{doc}/trash", {"trashed": trashed})
+    # Only a document that came from a Word file can have one.
+    ada.send(f"{doc}/sender", {"from": "Acme"})
+
+
 def every_call(cluster: Cluster, doc: str, base: str) -> bool:
     review(cluster, doc, base)
     remark(cluster.ada, doc, base)
     read(cluster.ada, doc)
-    return exchange(cluster.ada, doc)
+    has_returned = exchange(cluster.ada, doc)
+    organise(cluster.ada, doc)
+    return has_returned
 
 
 def on_text(cluster: Cluster, text: str) -> bool:
@@ -206,8 +219,16 @@ def no_call_is_left_out(cluster: Cluster) -> None:
     doc, base = cluster.ada.create(START)
     every_call(cluster, doc, base)
     admin = cluster.client("root", "admin")
-    for path in ("cluster", "docs", "health", "me"):
+    for path in ("cluster", "docs", "health", "me", "ready", "users"):
         admin.call(f"/v1/{path}")
+    matter = f"/v1/matters/{admin.call('/v1/matters')['matters'][0]['matter']}"
+    admin.call(matter)
+    admin.call(f"{matter}/members", {"members": {"cy": "view"}})
+    admin.call(f"{matter}/walls", {"author": "cy", "walled": True})
+    admin.call("/v1/users/cy/disable", {"disabled": True})
+    admin.send("/v1/users/cy/release", {})
+    cluster.ada.call("/v1/tokens", {"name": "helper"})
+    cluster.ada.call("/v1/tokens")
     admin.call("/v1/tokens/revoke", {"author": "drafter"})
     made = {call for client in (cluster.ada, cluster.ben, cluster.agent, admin) for call in client.calls}
     # These read no document, or are called only by a peer that sweeps.

@@ -25,14 +25,24 @@ static pthread_mutex_t names = PTHREAD_MUTEX_INITIALIZER;
 static int exists(const char *name) { return !faccessat(unsynced, name, F_OK, 0); }
 static void touch(const char *name) { close(openat(unsynced, name, O_CREAT | O_WRONLY, 0600)); }
 
-// The mark makes this one step, wherever a kill strikes.
-static void forget_names(void) {
-    touch("synced");
-    DIR *list = fdopendir(openat(unsynced, ".", O_RDONLY));
-    for (struct dirent *entry; (entry = readdir(list));)
-        if (!strncmp(entry->d_name, "was-", 4) || !strncmp(entry->d_name, "new-", 4)) unlinkat(unsynced, entry->d_name, 0);
-    closedir(list);
-    unlinkat(unsynced, "synced", 0);
+// Where the unsynced names of one directory are kept. `inner` is its path within the folder, and `n` that path's length.
+static void shelf_of(char *shelf, const char *inner, int n) {
+    sprintf(shelf, "names%.*s", n, inner);
+    for (char *c = shelf; *c; c++)
+        if (*c == '/') *c = '%';
+}
+
+// The renaming makes this one step, wherever a kill strikes.
+static void forget_names(const char *inner) {
+    char shelf[PATH_MAX];
+    shelf_of(shelf, inner, strlen(inner));
+    int bin = openat(unsynced, "bin", O_RDONLY);
+    if (bin >= 0) {
+        DIR *list = fdopendir(bin);
+        for (struct dirent *entry; (entry = readdir(list));) unlinkat(bin, entry->d_name, 0);
+        closedir(list);
+    }
+    if (renameat(unsynced, shelf, unsynced, "bin") && errno != ENOENT) abort();
 }
 
 __attribute__((constructor)) static void begin(void) {
@@ -42,7 +52,6 @@ __attribute__((constructor)) static void begin(void) {
     unsynced = openat(AT_FDCWD, path, O_RDONLY);
     snprintf(path, sizeof path, "%s.ailments", folder);
     ailments = mmap(0, sizeof *ailments, PROT_READ, MAP_SHARED, openat(AT_FDCWD, path, O_RDONLY), 0);
-    if (exists("synced")) forget_names();
 }
 
 // What follows the folder in this path, or null.
@@ -51,19 +60,29 @@ static const char *within(const char *path) {
     return !strncmp(path, folder, n) && (path[n] == '/' || !path[n]) ? path + n : 0;
 }
 
-static int is_ours(int fd) {
-    char link[40], path[PATH_MAX] = {0};
+// The same for an open file. `path` is room for its path.
+static const char *opened(int fd, char *path) {
+    char link[40];
     sprintf(link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, sizeof path - 1) > 0 && within(path);
+    ssize_t n = readlink(link, path, PATH_MAX - 1);
+    return n > 0 ? path[n] = 0, within(path) : 0;
+}
+
+static int is_ours(int fd) {
+    char path[PATH_MAX];
+    return opened(fd, path) != 0;
 }
 
 static void remember_name(const char *path) {
-    char was[PATH_MAX], new[PATH_MAX];
-    const char *name = within(path);
-    if (!name || !*name) return;
-    sprintf(was, "was-%s", name + 1);
-    sprintf(new, "new-%s", name + 1);
-    if (!exists(was) && !exists(new) && linkat(AT_FDCWD, path, unsynced, was, 0)) touch(new);
+    char shelf[PATH_MAX], was[2 * PATH_MAX], new[2 * PATH_MAX];
+    const char *inner = within(path);
+    if (!inner || !*inner) return;
+    const char *name = strrchr(inner, '/');
+    shelf_of(shelf, inner, name - inner);
+    mkdirat(unsynced, shelf, 0700);
+    sprintf(was, "%s/was-%s", shelf, name + 1);
+    sprintf(new, "%s/new-%s", shelf, name + 1);
+    if (!exists(was) && !exists(new) && linkat(AT_FDCWD, path, unsynced, was, 0) && errno == ENOENT) touch(new);
 }
 
 #define NAMING(a, b, call)        \
@@ -75,6 +94,7 @@ static void remember_name(const char *path) {
     return result
 
 int rename(const char *from, const char *to) { NAMING(from, to, renameat(AT_FDCWD, from, AT_FDCWD, to)); }
+int mkdir(const char *path, mode_t mode) { NAMING(path, path, mkdirat(AT_FDCWD, path, mode)); }
 int unlink(const char *path) { NAMING(path, path, unlinkat(AT_FDCWD, path, 0)); }
 
 int open64(const char *path, int flags, ...) {
@@ -109,13 +129,15 @@ ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
 
 int fsync(int fd) {
     struct stat file;
-    if (!is_ours(fd) || fstat(fd, &file)) return syscall(SYS_fsync, fd);
+    char path[PATH_MAX];
+    const char *inner = opened(fd, path);
+    if (!inner || fstat(fd, &file)) return syscall(SYS_fsync, fd);
     usleep(1000 + ailments->sync_ms * 1000);
     while (ailments->hangs) usleep(10000);
     if (ailments->fails) return errno = EIO, -1;
     if (S_ISDIR(file.st_mode)) {
         pthread_mutex_lock(&names);
-        forget_names();
+        forget_names(inner);
         pthread_mutex_unlock(&names);
     } else if (!getenv("PROMISES_NO_FSYNC")) {
         char name[40];

@@ -1,7 +1,8 @@
 """Disks that lose what was not synced, fail, fill or hang, and clocks that are wrong.
 
 disk.c is preloaded into each peer. Until the next fsync it keeps, in `FOLDER.unsynced`, what each write replaced (`data-INODE`)
-and what each changed name stood for (`was-NAME`, or `new-NAME` for nothing). A power cut puts those back.
+and what each changed name stood for (`was-NAME`, or `new-NAME` for nothing). Each directory has its own
+names, in `names%PATH`, so that one lane's fsync does not cover another's. A power cut puts all those back.
 """
 
 import contextlib
@@ -39,21 +40,28 @@ def ail(folder: str, **ailments: int) -> None:
     os.close(file)
 
 
+def files(folder: str) -> list[Path]:
+    """Those of all lanes, and of the index."""
+    return sorted(Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+
+
 def flush(folder: str) -> None:
     """The kernel has written out all that a stopped peer left."""
     shutil.rmtree(f"{folder}.unsynced", ignore_errors=True)
 
 
 def lose_power(folder: str, dice: random.Random) -> int:
-    """Unsynced names go back together or stay. Unsynced sectors all go back, or each by chance. Gives how many of both did."""
+    """A directory's unsynced names go back together or stay. Unsynced sectors all go back, or each by chance. Gives how many of both did."""
     unsynced, dropped = Path(f"{folder}.unsynced"), 0
-    if not (unsynced / "synced").exists() and dice.random() < 0.8:
-        for kept in [*unsynced.glob("was-*"), *unsynced.glob("new-*")]:
-            (path := Path(folder, kept.name[4:])).unlink(missing_ok=True)
+    for shelf in sorted(unsynced.glob("names*")):
+        directory = Path(folder + shelf.name.removeprefix("names").replace("%", "/"))
+        for kept in list(shelf.iterdir()) if directory.is_dir() and dice.random() < 0.8 else []:
+            path = directory / kept.name[4:]
+            shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
             if kept.name.startswith("was-"):
                 kept.rename(path)
             dropped += 1
-    for path in Path(folder).glob("*"):
+    for path in files(folder):
         with contextlib.suppress(FileNotFoundError):
             dropped += unwrite(path, (unsynced / f"data-{path.stat().st_ino}").read_bytes(), dice)
     flush(folder)

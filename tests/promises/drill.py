@@ -27,6 +27,7 @@ class Drill:
             cluster.stop(m)
         os.mkdir(folder)
         cluster.members, cluster.key, cluster.disks = MACHINES[1 : machines + 1], f"{folder}/key", folder
+        cluster.cores = dict.fromkeys(cluster.cores, cluster.cores["m0"])
         cluster.found()
         world.key, world.tokens, world.member[:] = cluster.key, {}, [p in cluster.members for p in NAMES]
         self.c, self.w, self.folder = cluster, world, folder
@@ -39,6 +40,9 @@ class Drill:
     def claim(self, promises: str, what: str, got: Any, want: Any) -> None:
         name = os.path.basename(self.folder)
         self.w.record(e="claim", doc=name, promises=promises, what=what, got=got, want=want, raced=None, t=now())
+
+    def note(self, what: str) -> None:
+        self.w.record(e="note", what=what)
 
     def soon(self, get: Callable[[], Any], want: Any = True, patience: float = 20) -> Any:
         end = now() + patience

@@ -7,7 +7,6 @@ import itertools
 import os
 import random
 import re
-import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -252,16 +251,13 @@ def copies_of_choices(d: Drill) -> None:
 
 
 def steps_beside_the_last_release(d: Drill) -> None:
-    if not (old := os.environ.get("RETRACT_E710879B")):
+    if not (old := os.environ.get("RETRACT_LAST")):
         return
-    new = d.c.binary
+    d.c.programs, d.c.holding = {"m3": old}, {"m1"}
     try:
-        with d.f.down(["m3"], "restart", signal.SIGTERM):
-            d.c.binary = old
+        tell(Drill(d.c, d.w, d.folder + "-mixed", 3), contested=True)
     finally:
-        d.c.binary = new
-    d.safe()
-    tell(d, contested=True)
+        d.c.programs, d.c.holding = {}, set()
 
 
 DRILLS = {copies_of_steps: 3, copies_of_choices: 3, steps_beside_the_last_release: 3}

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import across
 import wordfile
 from wire import Json, code, now
 
@@ -60,6 +61,7 @@ class Matter:
     def __init__(self, me: Client, other: Client) -> None:
         self.me, self.other, self.w, self.dice = me, other, me.w, me.dice
         self.agent = Client(self.w, f"agent{me.name()}", "agent")
+        self.mixed = self.w.level.value < 2
         self.doc: str | None
         self.seen: list[str]
         self.sent: list[tuple[Client, str, Json, str, str | None]]
@@ -148,6 +150,10 @@ class Matter:
                 self.sent.append((who, path, body, what, to if alone else None))
                 return reply
             if 400 <= status < 500 and code(reply) not in AGAIN:
+                if code(reply) == "run_closed" and self.mixed:
+                    raise GaveUp("`run_closed` in the upgrade")
+                if reply["error"].get("uncertain"):
+                    raise GaveUp("refused, but an earlier try may stand")
                 if not refusal:
                     self.claim("X1", f"{what} was refused by {to}", reply, None)
                 return reply
@@ -706,13 +712,15 @@ def guards(m: Matter) -> None:
     m.claim("A8", "a stale share", refusal("/share", {"authors": names + ["eve"], "seen": revision}), "conflict")
 
 
-STORIES = [guards, comments, accepting, accepting, sweeping, versions, word, clauses, choosing]
+STORIES = [guards, comments, accepting, accepting, sweeping, versions, word, clauses, choosing, across.finding]
 
 
 def teller(world: World, author: str, number: int) -> None:
     me, other = Client(world, author), Client(world, author + "colleague")
     while me.playing():
         story, m = STORIES[(number := number + 1) % len(STORIES)], Matter(me, other)
+        if story is across.finding and world.level.value < 2:
+            continue
         try:
             story(m)
             for who, path, body, what, alone in me.dice.sample(m.sent, 4):
@@ -730,9 +738,12 @@ def survey(world: World, events: list[Json], stage: str, before: float = float("
     """Sends every saved keyed write of the finished stories once more, and then reads what is due on each replica."""
     due = [e for e in events if e["e"] == "due" and e["t"] < before]
     writes: dict[str, Json] = {e["doc"]: {} for e in due}
+    names: dict[str, Json] = {e["doc"]: {} for e in due}  # Each ID that a saved receipt gave, with its key
     for e in events:
         if e.get("tag") == "keyed" and e["reply"].get("saved") and "stage" not in e:
             writes.get(e["doc"] or e["reply"]["id"], {}).setdefault(e["body"]["key"], e)
+            if e["reply"].get("revert"):
+                names.get(e["doc"], {})[e["reply"]["revert"]] = e["body"]["key"]
     texts = {e["name"]: e["text"] for e in events if e["e"] == "text"}
 
     def each(due: list[Json]) -> None:
@@ -751,6 +762,8 @@ def survey(world: World, events: list[Json], stage: str, before: float = float("
                 body |= {"text": texts[c["body"]["text_name"]]} if "text_name" in c["body"] else {}
                 who = Client(world, c["who"], "agent" if c["who"].startswith("agent") else "person")
                 ask(who, admin.peer(0), c["path"].split("?")[0], body, tag="keyed", what=c["what"], doc=e["doc"])
+            for name, key in names[e["doc"]].items():
+                ask(admin, admin.peer(0), f"/docs/{e['doc']}/reverts/{name}", tag="copy", key=key)
             view = ask(admin, admin.peer(0), f"/docs/{e['doc']}", tag="due", doc=e["doc"], part="")
             for peer in [r["peer"] for r in view.get("replicas", []) if r["peer"] != "lap"]:
                 for part in {*e["parts"], "/comments", "/versions", "/reverts", "/places"}:

@@ -26,6 +26,7 @@ from typing import Any
 Json = dict[str, Any]
 
 SERVERS, LAPTOP = (0, 1, 2), 3
+KINDS = ("agent", "admin")
 READS = {"/comments": "comments", "/versions": "versions", "?view=numbered": "text"}
 TEXT = (
     "1. Fees. Customer will pay $2,500 within 30 days after the invoice date. Late sums bear interest.\n"
@@ -54,9 +55,13 @@ def wait_for(what: str, holds: Callable[[], object]) -> None:
 class Cluster:
     def __init__(self, binary: str, folder: Path) -> None:
         self.binary, self.folder = binary, folder
+        self.machines: dict[int, str] = {}
+        self.laptop = LAPTOP
+        self.reviewers: list[str] = []
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.command("init", "key")
-        self.command("found", "--dir", "peer0")
+        if "found" in self.command("--help").split():
+            self.command("found", "--dir", "peer0")
         self.token = cache(self.make_token)
         self.laptop_token = self.command("laptop", "--author", "lee", "--expires", "100y", "--key", "key", "laptop.key")
 
@@ -64,14 +69,14 @@ class Cluster:
         return subprocess.check_output([self.binary, *arguments], cwd=self.folder, text=True).strip()
 
     def make_token(self, author: str) -> str:
-        kind = author if author in ("agent", "admin") else "person"
-        return self.command("token", "--key", "key", "--author", author, "--kind", kind, "--expires", "100y")
+        kind = ["agent", "--reviewer"] if author in self.reviewers else [author if author in KINDS else "person"]
+        return self.command("token", "--key", "key", "--author", author, "--kind", *kind, "--expires", "100y")
 
     def spawn(self, *peers: int) -> None:
         for peer in peers:
-            flags = f"--dir peer{peer} --machine m{peer} --http {host(peer)}:7400 --log error --join "
-            flags += ",".join(f"{host(server)}:7300" for server in SERVERS)
-            flags += " --key laptop.key" if peer == LAPTOP else f" --key key --listen {host(peer)}:7300"
+            flags = f"--dir peer{peer} --machine {self.machines.get(peer, f'm{peer}')} --http {host(peer)}:7400"
+            flags += " --log error --join " + ",".join(f"{host(server)}:7300" for server in SERVERS)
+            flags += " --key laptop.key" if peer == self.laptop else f" --key key --listen {host(peer)}:7300"
             command = [self.binary, "peer", *flags.split()]
             self.processes[peer] = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.DEVNULL)
 
@@ -89,7 +94,7 @@ class Cluster:
             process.wait()
 
     def call(self, path: str, body: Json | None = None, by: str = "admin", peer: int = 0, method: str = "") -> Json:
-        token = self.laptop_token if peer == LAPTOP else self.token(by)
+        token = self.laptop_token if peer == self.laptop else self.token(by)
         data = None if body is None else json.dumps(body).encode()
         url, headers = f"http://{host(peer)}:7400/v1{path}", {"Authorization": f"Bearer {token}"}
         request = urllib.request.Request(url, data, headers, method=method or ("POST" if data else "GET"))

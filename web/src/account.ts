@@ -1,7 +1,7 @@
 // Who is signed in. The token is kept in the browser's storage and never in a cookie, so no other site can use it.
 
 import { signal } from "@preact/signals";
-import { Client, messageOf } from "./api/client";
+import { Client, codeOf, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
 import { homeUrl } from "./home";
 import { endEra, type Era, isPresent, presentEra } from "./era";
@@ -10,6 +10,8 @@ import { ACCOUNT as KEY, local, perTab, SCOPE, shareStorageWith, type Store } fr
 import { Courier, type Ending } from "./sync/courier";
 import { clearNotices, warn } from "./ui/notices";
 
+/** Someone has signed out, so the provider must not take the next visitor for them. */
+export const HAS_LEFT = "retract.left.v1";
 const SPARE_PEERS = 3;
 const WATCH_MS = 1000;
 const TIDY_MS = 15_000;
@@ -121,12 +123,22 @@ async function identify(token: string): Promise<Me> {
   return new Client(token, [homeUrl()]).get<Me>("/me");
 }
 
-/** A token that does not work changes nothing for whoever is signed in. */
-export async function signIn(token: string): Promise<void> {
+/** Takes over a later token with which another tab has renewed this author's sign-in. Says whether there was one. */
+export function followRenewal(): boolean {
+  const [own, latest] = [account.value?.me, read(local)];
+  const isLater =
+    own && latest?.me.signed_in && latest.me.author === own.author && latest.me.expires_ms! > own.expires_ms!;
+  if (isLater) enter(latest);
+  return Boolean(isLater);
+}
+
+/** A token that does not work changes nothing for whoever is signed in. Nor does another's than `only`, if that is given. */
+export async function signIn(token: string, only?: string): Promise<void> {
   const accounts = stores.flatMap((storage) => read(storage) ?? []);
   if (accounts[0]?.token === token) return account.value ? undefined : resume();
   try {
     const me = await identify(token);
+    if (only !== undefined && me.author !== only) return resume();
     for (const other of accounts)
       if (other.me.author !== me.author) void (noteReader(other.me, other.token), seeOff(other));
     enter({ token, me, peers: [] });
@@ -144,13 +156,24 @@ function signedOut(): void {
   stores.forEach(read);
 }
 
+/** A token that came from signing in is of no use to anyone else, so it ends on every peer. */
+function revoke({ token, peers }: Stored): void {
+  new Client(token, [...new Set([homeUrl(), ...peers])]).post("/tokens/revoke", { token }).catch((error: unknown) => {
+    if (codeOf(error) !== "unauthorized")
+      warn(`You are signed out here, but your token works until it expires. ${messageOf(error)}`);
+  });
+}
+
 /** Signs out every tab of this browser. */
 export function signOut(): void {
+  const fromProvider = stores.flatMap((storage) => read(storage) ?? []).filter(({ me }) => me.signed_in);
+  new Map(fromProvider.map((it) => [it.token, it])).forEach(revoke);
   if (account.value) void forget(account.value.me.author);
   for (const storage of stores) storage.remove(KEY);
   leave("left");
   // Last, since storage that was full has room by now.
   endEra();
+  if (fromProvider.length) local.write(HAS_LEFT, "1");
 }
 
 addEventListener("storage", ({ key, oldValue, newValue }) => {

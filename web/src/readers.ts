@@ -20,7 +20,7 @@ function accessUntil(author: string): number {
 }
 
 /** Of a token, or of its stub. */
-function issuedMs(token = ""): number {
+export function issuedMs(token = ""): number {
   try {
     const json = atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"));
     return (JSON.parse(json) as { issued_ms: number }).issued_ms;

@@ -3,7 +3,9 @@
 import { signal } from "@preact/signals";
 import { encodeQuery } from "./api/client";
 
-export type Route = Partial<Record<"token" | "page" | "doc" | "run" | "author" | "since" | "sweep", string>>;
+export type Route = Partial<
+  Record<"token" | "page" | "doc" | "run" | "author" | "since" | "sweep" | "task" | "matter", string>
+>;
 
 export function routeIn(hash: string): Route {
   // A token may hold "+", which is not a space here.

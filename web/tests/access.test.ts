@@ -213,6 +213,11 @@ test("writing-6: a laptop that has not heard of its owner's removal does not let
   const doc = await create();
   const ana = await world.open("Ana", 3, { doc, token: await world.cluster.addLaptop("Ana", doc) }, true);
   await restrict(doc, []);
+  // A server that has yet to hear of it would rightly save her paste.
+  for (const { url } of world.cluster.peers.slice(0, 3)) {
+    const ines = new Client(world.cluster.token("Ines"), [url]);
+    await expect.poll(async () => (await ines.get<Doc>(`/docs/${doc}`)).authors).not.toBeNull();
+  }
   await ana.place(TEXT);
   await ana.paste(" Mine.");
   await ana.shows("restricted", ".banner");

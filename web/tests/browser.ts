@@ -9,6 +9,7 @@ import type { ClientMessage, Edit } from "../src/api/live";
 import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
 import { Line } from "./line";
+import { pressWhenSteady } from "./pressing";
 
 const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 
@@ -16,6 +17,8 @@ const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 export class Network {
   delayMs = 0;
   connections = 0;
+  /** The URL of the one peer whose sockets get through. */
+  only?: string;
   /** What the tab has sent. */
   readonly edits: { splices: Edit[] }[] = [];
   private down = false;
@@ -27,7 +30,7 @@ export class Network {
   async install(down: boolean): Promise<void> {
     this.down = down;
     await this.page.context().routeWebSocket(/\/live$/, (socket) => {
-      if (this.down) return socket.close();
+      if (this.down || (this.only && new URL(socket.url()).host !== new URL(this.only).host)) return socket.close();
       this.connections++;
       const server = socket.connectToServer();
       const relay = (from: WebSocketRoute, to: WebSocketRoute) => {
@@ -73,6 +76,7 @@ export class Tab {
 
   constructor(readonly page: Page) {
     this.network = new Network(page);
+    pressWhenSteady(this.content);
   }
 
   get content() {
@@ -85,6 +89,8 @@ export class Tab {
 
   /** Selects `quote`, or puts the caret after it. */
   async place(quote: string, how: "after" | "select" = "after"): Promise<void> {
+    // Others can see what a dialog has written before its own reply closes it, and until then the text takes no keys.
+    await this.page.locator("dialog:modal").waitFor({ state: "detached" });
     await expect.poll(() => this.text()).toContain(quote);
     await this.content.evaluate(
       ({ cmTile: { view } }: Content, [quote, how]) => {
@@ -325,6 +331,13 @@ export class World {
     return this.visit(await this.browser.newContext(WINDOW), author, peer, route, network);
   }
 
+  /** A browser of its own, in which nobody is signed in. */
+  async arrive(peer: number, route: Record<string, string> = {}): Promise<Tab> {
+    const tab = await this.newTab(await this.browser.newContext(WINDOW));
+    await tab.page.goto(`${this.cluster.peers[peer]!.url}/#${new URLSearchParams(route).toString()}`);
+    return tab;
+  }
+
   /** As `open`, at the far end of a line whose speed the test can change. */
   async openAfar(author: string, speed: Partial<Line>, route: Record<string, string> = {}): Promise<[Tab, Line]> {
     const line = (this.line = Object.assign(await Line.to(this.cluster), speed));
@@ -348,6 +361,14 @@ export class World {
     await closed;
   }
 
+  private async newTab(context: BrowserContext): Promise<Tab> {
+    context.on("weberror", (error) => this.errors.push(error.error().stack ?? ""));
+    context.on("console", (message) => {
+      if (/Content Security Policy|CodeMirror|update listener/.test(message.text())) this.errors.push(message.text());
+    });
+    return new Tab(await context.newPage());
+  }
+
   private async visit(
     context: BrowserContext,
     author: string,
@@ -356,11 +377,7 @@ export class World {
     network: boolean,
     down = false,
   ): Promise<Tab> {
-    context.on("weberror", (error) => this.errors.push(error.error().stack ?? ""));
-    context.on("console", (message) => {
-      if (/Content Security Policy|CodeMirror|update listener/.test(message.text())) this.errors.push(message.text());
-    });
-    const tab = new Tab(await context.newPage());
+    const tab = await this.newTab(context);
     if (network) await tab.network.install(down);
     const fragment = new URLSearchParams({ token: this.cluster.token(author), ...route });
     const { front, url } = this.cluster.peers[peer]!;

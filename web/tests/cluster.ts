@@ -7,9 +7,9 @@ import { type AddressInfo, connect, createServer, type Server, type Socket } fro
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect } from "vitest";
-import { Client } from "../src/api/client";
+import { Client, line } from "../src/api/client";
 import type { AuthorKind, Doc, DocCreated, EditReply, RunOpened, Splice } from "../src/api/types";
-import { freeAddress } from "./ports";
+import { freeAddress } from "../../clients/typescript/test/ports";
 
 interface Peer {
   name: string;
@@ -26,6 +26,10 @@ interface Peer {
   /** The format level of the release that it plays. */
   level?: string;
 }
+
+// Scripted authors are as patient as on a long line. Or they would leave a peer that a busy machine holds up for a
+// moment, and write on another than the one that their test chose.
+Object.defineProperty(line, "roundTripMs", { get: () => 500, set() {} });
 
 const QUIET = { stdio: "pipe" } as const;
 const BUILDS = ["release", "debug"].map((profile) => join(import.meta.dirname, "../../target", profile, "retract"));
@@ -46,6 +50,7 @@ export class Cluster {
   private readonly children: ChildProcess[] = [];
   readonly dir = mkdtempSync(join(tmpdir(), "retract-editor-"));
   private readonly key = join(this.dir, "key");
+  private settings: Record<string, string> = {};
 
   private constructor(private readonly grace: string) {}
 
@@ -87,7 +92,7 @@ export class Cluster {
     return Promise.all(peers.map((index) => read(index).then(({ text }) => text, String)));
   }
 
-  signal(index: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {
+  signal(index: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT" | "SIGHUP"): void {
     process.kill(this.peers[index]!.pid, signal);
   }
 
@@ -99,8 +104,19 @@ export class Cluster {
   }
 
   /** Starts a killed peer again, on its old disk and addresses. */
-  restart(index: number): Promise<void> {
-    return this.run(this.peers[index]!);
+  async restart(index: number): Promise<void> {
+    // It holds its folder and its ports until it is gone, which can be long after the signal.
+    const old = this.children.find(({ pid }) => pid === this.peers[index]!.pid)!;
+    if (old.exitCode === null && old.signalCode === null) await once(old, "exit");
+    await this.run(this.peers[index]!);
+  }
+
+  /** Restarts every machine with these settings too. */
+  async reconfigure(settings: Record<string, string>): Promise<void> {
+    this.settings = settings;
+    await this.end("SIGTERM");
+    for (const peer of this.peers) await this.run(peer);
+    await this.ready(this.peers);
   }
 
   backUp(): void {
@@ -188,6 +204,7 @@ export class Cluster {
       key,
       grace: this.grace,
       ...others,
+      ...this.settings,
       ...(advertise && { advertise }),
       ...(peer.level && { "pretend-level": peer.level }),
       ...(peer.front && { url: peer.front }),
@@ -195,11 +212,11 @@ export class Cluster {
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
     this.children.push(child);
-    const line = await new Promise<Buffer>((resolve, reject) => {
+    const printed = await new Promise<Buffer>((resolve, reject) => {
       child.stdout.once("data", resolve);
       child.once("exit", (code) => reject(new Error(`${name} did not start: exit code ${code}`)));
     });
-    const profile = JSON.parse(line.toString()) as { address: string };
+    const profile = JSON.parse(printed.toString()) as { address: string };
     Object.assign(peer, { url: `http://${http}`, listen: profile.address || listen, pid: child.pid });
   }
 

@@ -47,7 +47,11 @@ test("sparing shows on the sweep's button, and outlasts a new preview", async ()
   await client.write(`/docs/${doc}/runs/${run}/accept`, { previewed, passages: [passages[0]!.id] });
   const ana = await world.open("Ana", 0, { page: "sweep", author: "bot" });
   await ana.button("Preview").click();
-  await ana.page.getByRole("checkbox", { name: /^Spare the 1/ }).click();
+  await ana.page.getByRole("checkbox", { name: /^Spare the 1/, checked: true }).click();
+  await ana.button(/^Take back 1 run in 1 document$/).waitFor();
+  await ana.page.locator(".choice input:not(:checked):enabled").waitFor();
+  await ana.button("Preview").click();
+  await ana.page.getByRole("checkbox", { name: /^Spare the 1/, checked: false }).click();
   await ana.button(/spare 1 accepted change$/).waitFor();
   await ana.page.getByLabel("Since").fill("2020-01-01T00:00");
   await ana.button("Preview").click();

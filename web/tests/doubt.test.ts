@@ -1,10 +1,16 @@
 // No screen passes an old answer for a present one, and a tab leaves a peer that cannot save.
 
 import { describe, expect, test } from "vitest";
-import { World } from "./browser";
+import { type Tab, World } from "./browser";
 
 describe("a server that can be cut off", () => {
   const world = World.forEachTest({ machines: 2 });
+
+  /** Until then calls to the other servers fail. A tab would keep to one of those once its own had stalled for a moment. */
+  async function keepToSeverable({ page }: Tab, isOver = () => false): Promise<void> {
+    const isOther = ({ origin }: URL) => origin !== world.cluster.peers[2]!.url;
+    await page.route(isOther, (route) => (isOver() ? route.fallback() : route.abort()));
+  }
 
   test("a reviewer who reaches no other server still takes a run back, once", async () => {
     const { cluster } = world;
@@ -13,6 +19,7 @@ describe("a server that can be cut off", () => {
     const run = await cluster.author("bot", "agent", 2).open(doc, "x");
     await run.replace("30", "60");
     const rae = await world.open("Rae", 2, { doc, run: run.id });
+    await keepToSeverable(rae);
     await rae.button("Take back 1 change").waitFor();
     await sever();
     await Promise.all([cluster.kill(0), cluster.kill(1)]);
@@ -28,14 +35,18 @@ describe("a server that can be cut off", () => {
     const doc = await cluster.author("Ines", "person", 2).create("t", "Pay within 30 days.\n");
     const run = await cluster.author("bot", "agent", 2).open(doc, "x");
     await run.replace("30", "60");
-    const rae = await world.open("Rae", 2, { doc, run: run.id });
+    const rae = await world.open("Rae", 2, { doc, run: run.id }, true);
     await rae.button("Take back 1 change").waitFor();
+    // Or the tab could leave that server before the click, and no try would be in doubt.
+    rae.network.only = cluster.peers[2]!.url;
+    let lost: Promise<unknown> | undefined;
+    await keepToSeverable(rae, () => lost !== undefined);
     await sever();
     const isRevert = (url: URL) => url.href.startsWith(cluster.peers[2]!.url) && url.pathname.endsWith("/reverts");
-    let lost: Promise<unknown> | undefined;
     await rae.page.route(isRevert, async (route) => {
-      if ((route.request().postDataJSON() as { dry_run?: boolean } | null)?.dry_run) return route.fallback();
-      await (lost ??= route.fetch({ url: `${route.request().url()}?alone=true` }).then(() => cluster.kill(2)));
+      if ((route.request().postDataJSON() as { key?: string } | null)?.key === undefined) return route.fallback();
+      const url = new URL("?alone=true", route.request().url()).href;
+      await (lost ??= route.fetch({ url }).then(() => cluster.kill(2)));
       await route.abort("connectionreset").catch(String);
     });
     await rae.button("Take back 1 change").click();

@@ -56,10 +56,12 @@ export class Line {
     let arrived: Promise<unknown> = Promise.resolve();
     try {
       for await (const chunk of from as AsyncIterable<Buffer>) {
+        // Counted from here, so that timers which ring late on a busy machine do not make the line thinner.
+        const read = performance.now();
         for (let at = 0; at < chunk.length && !to.destroyed; at += PACKET_BYTES) {
           const packet = chunk.subarray(at, at + PACKET_BYTES);
-          this.free[way] = Math.max(this.free[way], performance.now()) + (8 * packet.length) / this.kbitPerS;
-          await sleep(this.free[way] - performance.now());
+          this.free[way] = Math.max(this.free[way], read) + (8 * packet.length) / this.kbitPerS;
+          if (this.free[way] > performance.now()) await sleep(this.free[way] - performance.now());
           arrived = Promise.all([arrived, sleep(this.roundTripMs / 2)]).then(() => to.write(packet));
         }
       }

@@ -20,7 +20,7 @@ test("the operator sees a dead machine's documents lack copies until another is 
 
 test("a copied machine is named, with what to do about it", async () => {
   const { cluster } = world;
-  cluster.signal(2, "SIGKILL");
+  await cluster.kill(2);
   cpSync(cluster.peers[2]!.dir, join(cluster.dir, "clone"), { recursive: true });
   await cluster.restart(2);
   const olga = await world.open("Olga", 0, { page: "cluster" });

@@ -9,7 +9,8 @@ import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { World } from "./browser";
 import { Cluster } from "./cluster";
-import { freeAddress } from "./ports";
+import { freeAddress } from "../../clients/typescript/test/ports";
+import { Provider } from "./provider";
 
 const EXAMPLE = readFileSync(join(import.meta.dirname, "../../deploy/nginx.conf"), "utf8");
 const TERMS = "Pay in 30 days.";
@@ -59,6 +60,16 @@ test("under a path the editor works, its links keep the path, and it reloads whi
   await ana.place("30");
   await ana.type(" working");
   await world.agreeOn("Pay in 30 working days.", doc, [ana], [1, 2]);
+});
+
+test("a lawyer who is in 70 groups signs in through it", async () => {
+  await behindNginx();
+  const provider = await Provider.for(world.cluster);
+  onTestFinished(() => provider.stop());
+  provider.accounts["1"]!.groups = Array.from({ length: 70 }, (_, number) => `${number}`.padStart(36, "0"));
+  const ana = await world.arrive(0);
+  await ana.page.goto(`${world.cluster.peers[0]!.front}/`);
+  await (await provider.signIn(ana, "1")).button("Account: Ana Ruiz").waitFor();
 });
 
 test.for(["302 /door", "401 'Who are you?'", "200 'Who are you?'"])(

@@ -182,3 +182,38 @@ test("editor-20: an undo is undone by whoever undid it, whatever follows", async
   const firstUndo = await entries.nth(3).innerText();
   expect(firstUndo).toContain("Undone by Ben");
 });
+
+/** Ana has a corrected run before her. `asked` gets her calls about reverts from now on, other than previews and lists. */
+async function aboutToTakeBack() {
+  const { doc, run } = await rewritten("Pay within 30 days.", [["30", "60"]], [["60", "60 business"]]);
+  const [ana, asked] = [await world.open("Ana", 0, { doc, run }), [] as string[]];
+  await ana.button(/^Take back 1 change/).waitFor();
+  ana.page.on("request", (request) => {
+    const body = request.postDataJSON() as { key?: string; skip_report?: boolean } | null;
+    if (body?.key) asked.push(body.skip_report ? "save" : "report");
+    else if (/\/reverts\/\w+(\?|$)/.test(request.url())) asked.push("report again");
+  });
+  return { ana, asked };
+}
+
+test("a receipt shows once its revert is saved, and its report is read once", async () => {
+  const { ana, asked } = await aboutToTakeBack();
+  const release = await ana.hold("/reverts?resent=true", () => ana.button(/^Take back 1 change/).click());
+  await ana.shows(/Took back the run by drafter[^]*Looking for places[^]*Saved on two machines/, ".receipt");
+  release();
+  await ana.shows(/Took back 1 change by drafter[^]*1 place to read/, ".receipt");
+  await ana.button("Undo").click();
+  await ana.shows("Restored 1 change by drafter", ".receipt");
+  expect(asked.slice(0, 3)).toEqual(["save", "report", "save"]);
+});
+
+test("a revert is made on a peer that refuses to skip its report", async () => {
+  const { ana } = await aboutToTakeBack();
+  const json = { error: { code: "bad_request", message: "unknown field `skip_report`" } };
+  await ana.page.route("**/reverts", (route) =>
+    route.request().postData()?.includes("skip_report") ? route.fulfill({ status: 400, json }) : route.continue(),
+  );
+  await ana.button(/^Take back 1 change/).click();
+  await ana.shows(/Took back 1 change by drafter[^]*1 place to read/, ".receipt");
+  await expect.poll(() => ana.text()).toBe("Pay within 30 business days.");
+});

@@ -106,7 +106,8 @@ test("on a phone the kept places can be read before a revert, and a double tap s
   await ana.shows(/2 places to settle[^]*Taken back/i);
   // The tap follows a scroll, and something in the panel that moves nothing changes meanwhile.
   await ana.page.locator(".receipt").evaluate((card) => void setInterval(() => card.appendChild(new Text()).remove()));
-  await ana.button("Put the original back").first().click();
+  // With options it is the real pointer, which does not wait after its scroll.
+  await ana.button("Put the original back").first().click({ button: "left" });
   await ana.shows(/1 place kept[^]*“two” does not come back/, ".receipt");
   await ana.shows(/1 place to settle/i);
   await ana.button("Put the original back").dispatchEvent("click", { detail: 2 });

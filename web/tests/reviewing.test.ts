@@ -107,7 +107,8 @@ test("reviewing-3, 8: a sweep tells of accepted edits and can spare them, and is
   await ben.shows("1 change that Ben accepted", ".confirm");
   await ana.page.goto(ana.page.url().replace(/#.*/, "#page=sweep&author=drafter"));
   await ana.button("Preview").click();
-  await ana.page.getByRole("checkbox", { name: "Spare the 1 change that someone has accepted" }).click();
+  await ana.page.getByRole("checkbox", { name: "Spare the 1 change that someone has accepted" }).waitFor();
+  await ana.shows("Accepted work is in:");
   await ana.page.locator(".choice input:checked:enabled").waitFor();
   await inspect(ana, "sparing");
   await ana.button(/^Take back 1 run/).click({ trial: true });
@@ -160,7 +161,7 @@ test("an acceptance that was read in mid-word shows as partial, and spares no ha
   await inspect(ben, "partly-accepted");
   await ana.page.goto(ana.page.url().replace(/#.*/, "#page=sweep&author=drafter"));
   await ana.button("Preview").click();
-  await ana.page.getByRole("checkbox", { name: /^Spare the 1 change/ }).click();
+  await ana.page.getByRole("checkbox", { name: /^Spare the 1 change/ }).waitFor();
   await ana.page.locator(".choice input:checked:enabled").waitFor();
   await ana.button(/^Take back 1 run/).click();
   await world.agreeOn("Pay in 30 days. Late fees apply.", doc, [ben]);

@@ -48,3 +48,13 @@ test("a placeholder is highlighted until it is filled, here and in the file", as
   await expect.poll(() => ana.page.locator(".word-highlighted").count()).toBe(0);
   expect(bodyOf(await sentTo(ana, "Tern"))).not.toContain("w:highlight");
 });
+
+test("a sender who was not named at the import can be named in Send", async () => {
+  const { ana } = await openWord(world, { file: TEMPLATE });
+  await ana.button("Send").click();
+  await ana.page.getByRole("textbox", { name: /^To/ }).fill("Tern");
+  await ana.button("Record that the first file came from Tern").click();
+  await ana.shows("The first file came from Tern.", "dialog");
+  await inspect(ana, "late-sender");
+  expect((await downloaded(ana))["word/document.xml"]).toContain("TheirTerms");
+});

@@ -1,6 +1,7 @@
 import { toBase64 } from "./base64.js";
 import { Document } from "./document.js";
-import type { DocCreated, DocSummary, Sweep } from "./replies.js";
+import { Firm } from "./firm.js";
+import type { DocCreated, DocSummary, FoundDoc, QueuedRun, Sweep } from "./replies.js";
 import { type Fetch, type Options, Transport } from "./transport.js";
 
 function usualFetch(): Fetch | undefined {
@@ -12,6 +13,8 @@ function usualFetch(): Fetch | undefined {
 /** One author's way into a cluster. A write resolves once it is on two machines. */
 export class Client {
   readonly #transport: Transport;
+  /** Matters, walls, users, and tokens for one's own agents. */
+  readonly firm: Firm;
 
   /** `urls` is one peer or several, as a list or with commas. */
   constructor(urls: string | readonly string[], token: string, options: Options = {}) {
@@ -20,15 +23,22 @@ export class Client {
       fetch: usualFetch(),
       ...options,
     });
+    this.firm = new Firm(this.#transport);
   }
 
   /** Makes a document, restricted to `authors` if they are given. The same `key` gives the same document. */
   async create(
     title: string,
     text = "",
-    options: { replicas?: number; authors?: string[]; key?: string } = {},
+    options: { replicas?: number; authors?: string[]; matter?: string; key?: string } = {},
   ): Promise<Document> {
     const reply = await this.#transport.write<DocCreated>(["docs"], { title, text, ...options });
+    return new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined);
+  }
+
+  /** Makes a document of another's present text, with its matter and list, and without history or comments. */
+  async copy(original: string, options: { title?: string; matter?: string; key?: string } = {}): Promise<Document> {
+    const reply = await this.#transport.write<DocCreated>(["docs"], { copy: original, ...options });
     return new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined);
   }
 
@@ -36,7 +46,7 @@ export class Client {
   async importWord(
     title: string,
     docx: Uint8Array,
-    options: { from?: string; replicas?: number; authors?: string[]; key?: string } = {},
+    options: { from?: string; replicas?: number; authors?: string[]; matter?: string; key?: string } = {},
   ): Promise<[Document, DocCreated]> {
     const reply = await this.#transport.write<DocCreated>(["docs"], { title, docx: toBase64(docx), ...options });
     return [new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined), reply];
@@ -50,13 +60,30 @@ export class Client {
    * The documents whose title holds these words, the latest changed first. If a peer did not answer, it throws
    * `Incomplete` after the last of them.
    */
-  async *documents(title?: string): AsyncGenerator<DocSummary> {
+  async *documents(title?: string, options: { matter?: string; trashed?: boolean } = {}): AsyncGenerator<DocSummary> {
     // A document that is edited meanwhile can be on two pages.
     const seen = new Set<string>();
-    for await (const doc of this.#transport.pages<DocSummary>(["docs"], "docs", { q: title })) {
+    for await (const doc of this.#transport.pages<DocSummary>(["docs"], "docs", { q: title, ...options })) {
       if (!seen.has(doc.id)) yield doc;
       seen.add(doc.id);
     }
+  }
+
+  /** The documents with a change of any kind after that time. If there is none, it waits so long for one. */
+  active(since_ms: number, { wait_ms }: { wait_ms?: number } = {}): AsyncGenerator<DocSummary> {
+    return this.#transport.pages(["docs"], "docs", { active_since: since_ms, wait_ms });
+  }
+
+  /** The documents that have a phrase, the latest changed first. It may throw `Incomplete` too. */
+  search(phrase: string, { matter }: { matter?: string } = {}): AsyncGenerator<FoundDoc> {
+    return this.#transport.pages(["search"], "docs", { q: phrase, matter, unit: "utf16" });
+  }
+
+  /** The runs of agents and outsiders that wait for a reviewer, newest first. It may throw `Incomplete` too. */
+  review(
+    only: { author?: string; kind?: "agent" | "outside"; task?: string; matter?: string; since?: Date } = {},
+  ): AsyncGenerator<QueuedRun> {
+    return this.#transport.pages(["review"], "runs", { ...only, since: only.since?.getTime() });
   }
 
   /**
@@ -68,6 +95,8 @@ export class Client {
     options: {
       since?: Date;
       until?: Date;
+      task?: string;
+      matter?: string;
       spare_accepted?: boolean;
       reason?: string;
       dry_run?: boolean;

@@ -1,7 +1,7 @@
 import { fromBase64, toBase64 } from "./base64.js";
 import { ClusterBehind, Refused } from "./errors.js";
 import type * as replies from "./replies.js";
-import { Run } from "./run.js";
+import { type Edit, Run } from "./run.js";
 import { nextAfter, type Query, type Transport } from "./transport.js";
 
 /** Which edits a revert takes back. */
@@ -10,7 +10,7 @@ export type Selection =
   | { run: string; passages: string[] }
   | { run: string; clause: string }
   | { first: string; last: string }
-  | { author: string; since?: Date; until?: Date; spare_accepted?: boolean };
+  | { author: string; since?: Date; until?: Date; task?: string; spare_accepted?: boolean };
 
 export interface RevertOptions {
   reason?: string;
@@ -22,6 +22,8 @@ export interface RevertOptions {
   choices?: Record<string, replies.Choice>;
   /** The `version` of the dry run. The reply's `moved` says if the text has changed there since. */
   previewed?: string;
+  /** Answers as soon as the revert is saved, with no report. Get that from `report`. */
+  skip_report?: boolean;
 }
 
 const unit = "utf16";
@@ -144,6 +146,11 @@ export class Document {
     return this.#write(["imports"], { docx: toBase64(docx), from, ...options }, { unit });
   }
 
+  /** Says who sent the first file, if its import did not. That party gets the file back whole. */
+  nameSender(from: string): Promise<replies.Receipt> {
+    return this.#write(["sender"], { from });
+  }
+
   search(phrase: string, limit?: number): Promise<replies.Matches> {
     return this.#get(["search"], { q: phrase, limit });
   }
@@ -219,15 +226,42 @@ export class Document {
     return this.#write(["share"], { add, remove });
   }
 
-  /** Opens a run, which the caller must close. */
-  async openRun(label: string): Promise<Run> {
-    const { run, version } = await this.#write<replies.RunOpened>(["runs"], { label });
+  /** Puts the document in a matter, or moves it to another. */
+  file(matter: string): Promise<replies.Receipt> {
+    return this.#write(["file"], { matter });
+  }
+
+  /** Puts the document in the trash, or with `false` takes it out. */
+  trash(trashed = true): Promise<replies.Receipt> {
+    return this.#write(["trash"], { trashed });
+  }
+
+  /** Opens a run, makes the edits and closes it, all or nothing. A dry run writes nothing, and gives `hunks`. */
+  edit(
+    label: string,
+    edits: Edit[],
+    options: {
+      task?: string;
+      note?: string;
+      base?: string;
+      renumber?: boolean;
+      again?: boolean;
+      dry_run?: boolean;
+      key?: string;
+    } = {},
+  ): Promise<replies.EditReply> {
+    return this.#write(["edits"], { label, edits: structuredClone(edits), ...options, unit });
+  }
+
+  /** Opens a run, which the caller must close. `task` is a name that it shares with others. */
+  async openRun(label: string, { task }: { task?: string } = {}): Promise<Run> {
+    const { run, version } = await this.#write<replies.RunOpened>(["runs"], { label, task });
     return new Run(this.#write, (at) => this.read(at), run, version);
   }
 
   /** Does some work in a run, and closes it. The edits stay, also if the work throws. */
-  async withRun<T>(label: string, work: (run: Run) => Promise<T>): Promise<T> {
-    const run = await this.openRun(label);
+  async withRun<T>(label: string, work: (run: Run) => Promise<T>, options: { task?: string } = {}): Promise<T> {
+    const run = await this.openRun(label, options);
     let result: T;
     try {
       result = await work(run);

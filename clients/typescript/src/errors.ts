@@ -61,7 +61,16 @@ export class ClusterBehind extends Refused {
 }
 
 /** No peer could serve the call in time. */
-export class Unreachable extends RetractError {}
+export class Unreachable extends RetractError {
+  constructor(
+    message: string,
+    uncertain = false,
+    /** The codes with which peers put the call off. It is empty if none answered. */
+    readonly codes: readonly string[] = [],
+  ) {
+    super(message, uncertain);
+  }
+}
 
 /** The peer has asked for a wait each time, until the client's patience ran out. */
 export class Overloaded extends Unreachable {

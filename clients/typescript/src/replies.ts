@@ -17,16 +17,22 @@ export type Reply =
   | Effect
   | ErrorReply
   | Exported
+  | Findings
   | Health
   | Imported
   | LossAccepted
   | Matches
+  | Matter
+  | MatterList
+  | MatterSaved
   | Me
   | Outline
   | Paragraphs
   | Pins
   | Places
+  | Queue
   | Receipt
+  | Recorded
   | Redline
   | Report
   | RevertList
@@ -43,6 +49,9 @@ export type Reply =
   | Sweep
   | SweptDoc
   | TokenChecked
+  | TokenCreated
+  | TokenList
+  | UserList
   | VersionList
   | VersionNamed;
 export type AccessAction = "restrict" | "amend" | "open";
@@ -63,6 +72,10 @@ export type Sickness = "cut_off" | "busy_processor" | "slow_disk" | "bad_link";
  * What a document was made from. The text of a Word document holds only words, one paragraph a line.
  */
 export type DocFormat = "text" | "docx";
+/**
+ * Each includes those before it.
+ */
+export type Role = "view" | "edit" | "own";
 /**
  * Where a run or a passage stands with its reviewers. Take one that you do not know for `open`.
  */
@@ -94,11 +107,13 @@ export type Code =
   | "ambiguous"
   | "run_closed"
   | "run_reverted"
+  | "taken_back"
   | "missing_changes"
   | "key_reused"
   | "conflict"
   | "read_only"
   | "unknown_base"
+  | "trashed"
   | "too_large"
   | "unsupported_file"
   | "rate_limited"
@@ -162,6 +177,10 @@ export type Settlement = "leave" | "remove" | "restore" | "keep";
  * What is at stake at a spot, from the most to the least.
  */
 export type Stake = "number" | "negation" | "sentence" | "words" | "form";
+export type QueuedRun = RunInfo & {
+  doc: string;
+  title: string;
+};
 /**
  * A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes.
  */
@@ -213,6 +232,10 @@ export interface Access {
    * Who could open it before the first of `changes`.
    */
   initial: string[] | null;
+  /**
+   * The document is in these, so only their members can open it, whatever `authors` says.
+   */
+  matters?: string[];
   next: string | null;
   /**
    * Pass this as `seen` when sharing.
@@ -387,6 +410,10 @@ export interface PeerStatus {
    */
   behind: number;
   /**
+   * How many cores it uses, each for a lane with its own share of the documents. The figures are of all lanes.
+   */
+  cores: number;
+  /**
    * Documents whose stored copy is damaged and not yet mended.
    */
   damaged: number;
@@ -433,10 +460,14 @@ export interface PeerStatus {
   unreadable: number;
   unsaved: number;
   /**
-   * It answered just now. If not, its figures are 0.
+   * All its lanes answered just now. One that did not adds nothing to the figures.
    */
   up: boolean;
   url: string;
+  /**
+   * How many it could use. That is 1 for a peer which others dial on loopback, or of an earlier release.
+   */
+  usable_cores: number;
 }
 /**
  * A process that was started under the identity of a running peer, as from a copy of its folder. It serves nobody.
@@ -531,6 +562,10 @@ export interface Doc {
    */
   lost_changes: boolean;
   /**
+   * The matter that it is in. There are several only after filings have raced.
+   */
+  matters: string[];
+  /**
    * The cluster has over 64 servers, and this peer does not watch them all. So it is unknown whether others than `replicas`
    * have saved edits that it lacks, even if all of those are `in_touch`.
    */
@@ -540,8 +575,10 @@ export interface Doc {
    */
   plain?: boolean;
   replicas: Replica[];
+  role: Role;
   text: string;
   title: string;
+  trashed: boolean;
   version: string;
   view?: View;
 }
@@ -617,6 +654,10 @@ export interface RunInfo {
   run: string;
   started_ms: number;
   /**
+   * The name that it shares with other runs.
+   */
+  task: string | null;
+  /**
    * It is all that a returned file changed without tracking it.
    */
   untracked: boolean;
@@ -656,6 +697,10 @@ export interface DocList {
   whole: boolean;
 }
 export interface DocSummary {
+  /**
+   * With `active_since`: when its latest change of any kind reached a server.
+   */
+  active_ms?: number;
   id: string;
   restricted: boolean;
   title: string;
@@ -678,11 +723,18 @@ export interface EditReply {
    * text that they had changed since it was cut. Read it before you send offsets or a whole text.
    */
   adjusted?: boolean;
+  /**
+   * This and `run` are empty if nothing was written: for a dry run, and where a run of its own would change nothing.
+   */
   change: string;
   /**
    * False if the edits left the text as it was.
    */
   changed: boolean;
+  /**
+   * For a dry run: what it would change in the text at `version`, which is the present one.
+   */
+  hunks?: Hunk[];
   /**
    * For a repeat by `key` with quotes: the request's `base` holds this write, so its writer has seen the result.
    */
@@ -696,6 +748,10 @@ export interface EditReply {
    * For a restore: the runs under way that it left whole. It is then `adjusted`.
    */
   left?: Writer[];
+  /**
+   * With `all`: how many places those quotes matched.
+   */
+  matches?: number;
   /**
    * The peer already held this write, so this request added nothing.
    */
@@ -716,6 +772,10 @@ export interface EditReply {
   run: string;
   saved: boolean;
   /**
+   * Those among them that it left, since a person has taken back the same change there.
+   */
+  skipped?: Skipped[];
+  /**
    * For a repeat by `key` with quotes or whole texts: later edits of its own run have put back all that it changed.
    */
   undone?: boolean;
@@ -724,9 +784,24 @@ export interface EditReply {
    */
   version: string;
   /**
-   * The citations that a renumbering has left as they were. Offsets are into the text at `version`.
+   * The citations that a renumbering has left, and changes that a person had taken back. Offsets are into the text at `version`.
    */
   warnings?: FileWarning[];
+}
+/**
+ * A match that `all` has left as it is.
+ */
+export interface Skipped {
+  /**
+   * Where it is in the text as the edits before that one left it.
+   */
+  at: number;
+  /**
+   * Which of the request's edits, from 0.
+   */
+  edit: number;
+  reverted_by: Signed;
+  text: string;
 }
 /**
  * What a revert or an undo removed and restored when it was made.
@@ -847,6 +922,40 @@ export interface Exported {
   version: string;
   warnings: FileWarning[];
 }
+/**
+ * The documents whose present text has a phrase, the latest changed first.
+ */
+export interface Findings {
+  docs: FoundDoc[];
+  /**
+   * The `cursor` of the next page. Null on the last. A page may be short although more follow.
+   */
+  next: string | null;
+  /**
+   * The peers that did not answer, or whose index is not up to date.
+   */
+  unreachable: string[];
+  /**
+   * Nothing that was saved some seconds ago is left out, since any `unreachable` peers' documents are on others too.
+   */
+  whole: boolean;
+}
+export interface FoundDoc {
+  id: string;
+  /**
+   * The first three.
+   */
+  matches: Excerpt[];
+  title: string;
+  /**
+   * How many matches it has.
+   */
+  total: number;
+  /**
+   * The version that the offsets refer to.
+   */
+  version: string;
+}
 export interface Health {
   /**
    * The members that this peer knows, itself included.
@@ -857,6 +966,10 @@ export interface Health {
    */
   ready: boolean;
   reason?: NotReady | null;
+  /**
+   * People can sign in here, at `/oauth/authorize`.
+   */
+  sign_in?: boolean;
 }
 export interface Imported {
   /**
@@ -917,6 +1030,88 @@ export interface Matches {
   total: number;
   version: string;
 }
+export interface Matter {
+  client: string;
+  created_ms: number;
+  creator: string;
+  /**
+   * The latest 1,000 changes of members and walls, newest first. Only an owner is shown any.
+   */
+  history: MatterChange[];
+  matter: string;
+  members: {
+    [k: string]: Role;
+  };
+  name: string;
+  role: Role;
+  /**
+   * Those that stand. Only an owner is shown any.
+   */
+  walls: Wall[];
+}
+export interface MatterChange {
+  by: string;
+  /**
+   * The roles that were given.
+   */
+  members: {
+    [k: string]: Role;
+  };
+  removed: string[];
+  time_ms: number;
+  wall: Wall | null;
+}
+export interface Wall {
+  /**
+   * Who is walled off.
+   */
+  author: string;
+  /**
+   * The admin who said so.
+   */
+  by: string;
+  reason: string;
+  time_ms: number;
+  /**
+   * False where it was lifted.
+   */
+  walled: boolean;
+}
+export interface MatterList {
+  /**
+   * Newest first.
+   */
+  matters: MatterSummary[];
+  next: string | null;
+}
+export interface MatterSummary {
+  client: string;
+  created_ms: number;
+  matter: string;
+  name: string;
+  role: Role;
+}
+/**
+ * The reply to making a matter, or to changing its members.
+ */
+export interface MatterSaved {
+  matter: string;
+  /**
+   * Empty if the caller can no longer see the matter.
+   */
+  members: {
+    [k: string]: Role;
+  };
+  saved: boolean;
+  /**
+   * The machines with a server that has not confirmed it. One that is cut off goes by what it knew until it hears.
+   */
+  unconfirmed: string[];
+  /**
+   * Added names that no peer has seen write or sign in. They may be misspelt.
+   */
+  unknown: string[];
+}
 /**
  * What the caller's token allows, and which peer answered.
  */
@@ -931,10 +1126,23 @@ export interface Me {
    */
   docs: string[] | null;
   expires_ms: number | null;
+  /**
+   * Whom an agent works for.
+   */
+  for: string | null;
+  groups: string[];
   kind: AuthorKind;
   machine: string;
+  /**
+   * The only matter that it opens.
+   */
+  matter?: string;
   peer: string;
   read_only: boolean;
+  /**
+   * The token came from signing in.
+   */
+  signed_in?: boolean;
   /**
    * Names the token, for revoking it.
    */
@@ -1150,6 +1358,10 @@ export interface Passage {
    */
   moved_from?: number | null;
   /**
+   * In a run's redline: what its author noted with its edits, the oldest first.
+   */
+  notes: string[];
+  /**
    * The stretch without the run's edits.
    */
   original: string;
@@ -1268,11 +1480,47 @@ export interface Outcome {
   text: string;
 }
 /**
+ * The runs of agents and outsiders whose `review` is `open`, the newest first.
+ */
+export interface Queue {
+  /**
+   * The `cursor` of the next page. Null on the last. A page may be short although more follow.
+   */
+  next: string | null;
+  runs: QueuedRun[];
+  /**
+   * How many there are on all pages. While replicas differ it is an estimate.
+   */
+  total: number;
+  /**
+   * The peers that did not answer, or cannot vouch for their answer.
+   */
+  unreachable: string[];
+  /**
+   * Nothing that was saved is left out, since any `unreachable` peers' documents are on others too.
+   */
+  whole: boolean;
+}
+/**
  * The reply to a write that has nothing else to tell.
  */
 export interface Receipt {
   saved: boolean;
   version: string;
+}
+/**
+ * The reply to a wall, a disabling or a release.
+ */
+export interface Recorded {
+  /**
+   * The spellings of the name that peers have seen write or sign in. If there is none, it may be wrong.
+   */
+  authors: string[];
+  saved: boolean;
+  /**
+   * The machines with a server that has not confirmed it. One that is cut off goes by what it knew until it hears.
+   */
+  unconfirmed: string[];
 }
 /**
  * A run as readable passages, in document order.
@@ -1602,6 +1850,45 @@ export interface TokenChecked {
    */
   revoked: boolean;
 }
+export interface TokenCreated {
+  author: string;
+  expires_ms: number;
+  saved: boolean;
+  /**
+   * No list shows it again.
+   */
+  token: string;
+  token_id: string;
+  unconfirmed: string[];
+}
+export interface TokenList {
+  /**
+   * Those that the caller has made and that still work, newest first.
+   */
+  tokens: AgentToken[];
+}
+export interface AgentToken {
+  author: string;
+  expires_ms: number;
+  issued_ms: number;
+  matter: string | null;
+  token_id: string;
+}
+export interface UserList {
+  next: string | null;
+  /**
+   * By name.
+   */
+  users: User[];
+}
+export interface User {
+  disabled: boolean;
+  /**
+   * Null for someone who was disabled without ever having signed in.
+   */
+  first_signed_in_ms: number | null;
+  name: string;
+}
 /**
  * The latest named first.
  */
@@ -1626,6 +1913,7 @@ export interface VersionNamed {
 export const SHAPES = [
   ["author", "kind"],
   ["authors", "revision"],
+  ["authors", "saved"],
   ["base", "version"],
   ["change", "run"],
   ["comment", "version"],
@@ -1635,6 +1923,9 @@ export const SHAPES = [
   ["hunks"],
   ["id", "title"],
   ["id", "version"],
+  ["matter", "members"],
+  ["matter", "name"],
+  ["matters", "next"],
   ["name", "at"],
   ["peers", "given_up"],
   ["peers", "unreachable"],
@@ -1651,7 +1942,10 @@ export const SHAPES = [
   ["safe", "uncounted"],
   ["since", "version"],
   ["sweep", "complete"],
+  ["token", "token_id"],
   ["token_id", "authors"],
+  ["tokens"],
+  ["users", "next"],
   ["version", "clause"],
   ["version", "comments"],
   ["version", "matches"],

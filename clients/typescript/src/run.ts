@@ -8,16 +8,18 @@ export type Placement<T = Named> = { before: T; after?: never } | { after: T; be
 
 /**
  * A splice, a quote that occurs once, the whole new text of the document or of one clause, or a move. The `to` of a
- * move is an offset into the text before it.
+ * move is an offset into the text before it. A `note` is for reviewers, and is never exported.
+ * With `again` an edit is made also where a person has taken it back.
  */
-export type Edit =
+export type Edit = { note?: string; again?: boolean } & (
   | { at: number; delete?: number; insert?: string }
-  | { find: string; replace: string; clause?: string }
+  | { find: string; replace: string; clause?: string; all?: boolean }
   | { text: string; clause?: string; read?: Extent }
   | { restore: string; leave?: string[] }
   | { add_clause: { text: string } & Placement<string> }
   | { move: { at: number; len: number; to: number } }
-  | ({ move: Named } & Placement);
+  | ({ move: Named } & Placement)
+);
 
 type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 
@@ -59,8 +61,12 @@ export class Run {
     this.#read = read;
   }
 
-  replace(find: string, replace: string, options: { clause?: string; key?: string } = {}): Promise<EditReply> {
-    return this.edit([{ find, replace, clause: options.clause }], { key: options.key });
+  replace(
+    find: string,
+    replace: string,
+    { key, ...options }: { clause?: string; all?: boolean; again?: boolean; note?: string; key?: string } = {},
+  ): Promise<EditReply> {
+    return this.edit([{ find, replace, ...options }], { key });
   }
 
   /** Replaces a text that was read, without undoing what others have written since. */

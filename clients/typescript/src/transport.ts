@@ -222,6 +222,13 @@ export class Transport {
     return beside.slice(0, 1);
   }
 
+  /** Resolves as soon as a peer other than this one says that it is ready. */
+  #anyReady(but: string): Promise<unknown> {
+    const ask = async (url: string) => (await this.#health(url))?.ready || Promise.reject(new Error("not ready"));
+    const others = this.#urls.filter((url) => url !== but);
+    return Promise.any(others.slice(0, PROBES_AT_ONCE).map(ask));
+  }
+
   /** In turn, a call would try every peer of a machine that has failed. A silent first peer is left without delay. */
   async #moveOn(left: string[], hasAnswered: boolean): Promise<void> {
     const others = this.#urls.filter((url) => !left.includes(url));
@@ -301,6 +308,7 @@ export class Transport {
     let unsaved: Unsaved | undefined;
     let lacking: Failure | undefined;
     const left: string[] = [];
+    const codes = new Set<string>();
     // Other calls reorder the peers meanwhile, and the first round must still ask each only once.
     const passed = new Set<string>();
     // Only once, so that a call which is merely slow still gets its answer.
@@ -316,12 +324,13 @@ export class Transport {
       const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
       // Silence would leave the write in doubt, and a peer that is cut off could then not take it.
       const isFresh = url === this.#last.url && began < this.#last.at + FRESH_MS;
-      const isAtStake = route.startsWith("/v1/docs/") && tried < peers && !(tries.inDoubt || tries.cutOff.length);
+      const isAtStake = route.startsWith("/v1/docs/") && peers > 1 && !(tries.inDoubt || tries.cutOff.length);
       // A browser cannot tell a refused connection from a lost reply, which would put a write in doubt that no peer took.
-      const isDown =
-        (lacking || (isAtStake && !isFresh)) &&
-        body !== undefined &&
-        !(await answers(probes.ask(url), Math.max(PULSE_MS, ROUND_TRIPS * this.#line.roundTripMs)));
+      const probed =
+        (lacking || (isAtStake && !isFresh)) && body !== undefined
+          ? await outcome(probes.ask(url), Math.max(PULSE_MS, ROUND_TRIPS * this.#line.roundTripMs))
+          : undefined;
+      const isDown = probed === "failed" || (probed === "late" && (lacking !== undefined || tried < peers));
       const answer = isDown
         ? new Lost("it does not answer", false)
         : await this.#attempt(url, route, body, tries, probes, { pulse, limit, dueMs });
@@ -356,6 +365,7 @@ export class Transport {
           continue;
         }
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
+        codes.add(answer.reply.error.code);
         uncertain ||= body !== undefined && answer.status !== 429 && answer.reply.error.code !== "catching_up";
         // A peer that asks for a wait has yet to say anything about the request.
         if (asked) [tried, this.#last] = [tried - 1, { url, pulse: PULSE_MS, at: performance.now() }];
@@ -394,7 +404,7 @@ export class Transport {
         if (performance.now() + wait >= deadline) {
           if (asked) throw unsaved ?? new Overloaded(`${url}: ${cause}`, asked, uncertain);
           if (!mayProlong || !(await probes.answerLate()))
-            throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain);
+            throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain, [...codes]);
           [mayProlong, deadline] = [false, performance.now() + wait];
         }
         await new Promise((resolve) => setTimeout(resolve, wait));
@@ -411,15 +421,24 @@ export class Transport {
     // A reply may fill a slow line and leave no room for a probe, so one that is still arriving counts as an answer.
     let parts = 0;
     const waits = new Set<ReturnType<typeof setTimeout>>();
+    // Leaving a write puts it in doubt, and a peer that is alone could then never take it. So a write is left in a
+    // hurry only for a peer that is ready, and only until its own has shown that it is alive and holds the write up.
+    let isAlive = false;
+    let mayHurry: Promise<unknown> | undefined;
     const probing = setInterval(
       () => {
         const before = parts;
         const failed = () => parts === before && giveUp();
-        const wait = setTimeout(failed, Math.max(limit, ROUND_TRIPS * this.#line.roundTripMs));
+        const allowed = Math.max(limit, ROUND_TRIPS * this.#line.roundTripMs);
+        const isHurried = body !== undefined && allowed < PULSE_MS;
+        const wait = setTimeout(failed, isHurried ? PULSE_MS : allowed);
+        const hurry = () =>
+          waits.has(wait) && (mayHurry ??= this.#anyReady(url)).then(() => waits.has(wait) && failed(), String);
+        if (isHurried && !isAlive) waits.add(setTimeout(() => void hurry(), allowed));
         waits.add(wait);
         void probes
           .ask(url)
-          .catch(failed)
+          .then(() => (isAlive = true), failed)
           .finally(() => (clearTimeout(wait), waits.delete(wait)));
       },
       Math.max(pulse, this.#line.roundTripMs),
@@ -454,6 +473,7 @@ export class Transport {
       this.#options.signal?.removeEventListener("abort", giveUp);
       clearInterval(probing);
       waits.forEach(clearTimeout);
+      waits.clear();
       clearTimeout(timer);
     }
   }
@@ -478,13 +498,13 @@ export class Transport {
   }
 }
 
-function answers(probe: Promise<unknown>, withinMs: number): Promise<boolean> {
+function outcome(probe: Promise<unknown>, withinMs: number): Promise<"answered" | "failed" | "late"> {
   return new Promise((resolve) => {
-    const timer = setTimeout(resolve, withinMs, false);
+    const timer = setTimeout(resolve, withinMs, "late");
     void probe
       .then(
-        () => resolve(true),
-        () => resolve(false),
+        () => resolve("answered"),
+        () => resolve("failed"),
       )
       .finally(() => clearTimeout(timer));
   });

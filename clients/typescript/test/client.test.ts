@@ -41,6 +41,35 @@ test("a revert keeps and reports what a lawyer overwrote, at JavaScript's offset
   expect((await theirs.search("EMAIL")).matches).toMatchObject([{ at: TEXT.indexOf("post"), clause: "2" }]);
 });
 
+test("one call makes a run with a task, notes and every match", async () => {
+  const { doc } = await start();
+  const edits = [{ find: "30 days", replace: "45 days", all: true, note: "House terms" }];
+  expect((await doc.edit("Playbook", edits, { dry_run: true })).hunks?.[0]?.at).toBe(TEXT.indexOf("30"));
+  const { run, matches } = await doc.edit("Playbook", edits, { task: "terms" });
+  expect([matches, (await doc.read()).text]).toEqual([2, TEXT.replaceAll("30", "45")]);
+  expect(await doc.redline(run)).toMatchObject({
+    run: { task: "terms", open: false },
+    passages: [{ notes: ["House terms"] }, { notes: ["House terms"] }],
+  });
+});
+
+test("a run waits in the queue, is found by its words, and stays taken back", async () => {
+  const { doc, lawyer } = await start();
+  const [client, edits] = [lawyer(1), [{ find: "post", replace: "carrier pigeon" }]];
+  const { run } = await doc.edit("Playbook", edits, { task: "birds" });
+  await expect
+    .poll(async () => (await client.review({ task: "birds" }).next()).value as unknown)
+    .toMatchObject({ run });
+  await expect
+    .poll(async () => (await client.search("carrier pigeon").next()).value as unknown)
+    .toMatchObject({ id: doc.id });
+  expect((await client.active(0).next()).done).toBe(false);
+  const { version } = await client.document(doc.id).revert({ run }, { reason: "No" });
+  await doc.read(version);
+  await expect(doc.edit("Playbook", edits, { task: "birds" })).rejects.toMatchObject({ code: "taken_back" });
+  expect((await doc.edit("Playbook", edits, { task: "birds", again: true })).changed).toBe(true);
+});
+
 test("refusals say what to do next", async () => {
   const { doc, lawyer } = await start();
   const work = doc.withRun("Lengthen", async (run) => {
@@ -339,6 +368,8 @@ test("a Word file comes in, goes out and comes back", async () => {
   expect((await doc.paragraphs()).paragraphs).toMatchObject([{ at: 0 }, { at: FEES.length }]);
   const [sent] = await doc.exportWord({ to: "Acme" });
   expect((await doc.importReply(sent, "Acme")).runs).toEqual([]);
+  await doc.nameSender("Acme");
+  expect((await doc.exportWord({ to: "Acme", dry_run: true }))[1].stripped).toBeUndefined();
 
   await draft.withRun("Reply", (run) => run.replace("post", "fax"));
   const { runs } = await doc.importReply((await draft.exportWord())[0], "Acme", { base: "sent" });
@@ -359,4 +390,26 @@ test("the passages of a refused comment count as JavaScript does", async () => {
   const { lawyer } = await start();
   const doc = await lawyer(1).create("Hire", "😀😀 Pay now. Pay later.");
   await expect(doc.comment("Pay", "Which?")).rejects.toMatchObject({ passages: [{ at: 5 }, { at: 14 }] });
+});
+
+test("a matter with its members, a wall, an agent and the trash", async () => {
+  const cluster = await startCluster();
+  const as = (author: string, kind = "person") => new Client(cluster.url(0), cluster.token(author, kind));
+  const [ann, eve, admin] = [as("ann"), as("eve"), as("root", "admin")];
+  const { matter } = await ann.firm.createMatter("Merger", { members: { eve: "view", bob: "edit" } });
+  expect((await ann.firm.setMembers(matter, { bob: null })).members).toEqual({ ann: "own", eve: "view" });
+  const doc = await ann.create("Terms", TEXT);
+  await doc.file(matter);
+  expect((await eve.firm.matters().next()).value).toMatchObject({ name: "Merger", role: "view" });
+  await admin.firm.wall(matter, "Eve", { reason: "Conflict" });
+  expect((await ann.firm.matter(matter)).walls).toMatchObject([{ reason: "Conflict" }]);
+  await expect(eve.document(doc.id).read()).rejects.toMatchObject({ code: "forbidden" });
+  const { token } = await ann.firm.createToken("Claude", { matter });
+  expect((await new Client(cluster.url(1), token).document(doc.id).read()).role).toBe("edit");
+  await ann.firm.revoke(token);
+  await doc.trash();
+  expect(await ann.firm.tokens()).toEqual([]);
+  expect((await ann.documents(undefined, { matter, trashed: true }).next()).value).toMatchObject({ id: doc.id });
+  await admin.firm.disable("eve");
+  expect((await admin.firm.users().next()).value).toMatchObject({ name: "eve", disabled: true });
 });

@@ -11,6 +11,8 @@ import { text } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 import { onTestFinished } from "vitest";
 
+import { freePorts } from "./ports.js";
+
 const binary = process.env.RETRACT_BIN ?? join(import.meta.dirname, "../../../target/debug/retract");
 
 interface ClusterFile {
@@ -26,7 +28,8 @@ export async function startCluster(backedUp?: string) {
     execFileSync(binary, ["backup", "--dir", join(backedUp, "peer0"), join(dir, "backup")]);
     execFileSync(binary, ["restore", "--dir", join(dir, "peer0"), join(dir, "backup")]);
   }
-  const up = spawn(binary, ["up", "--dir", dir, "--peers", "3", "--port", "0"], { stdio: "ignore" });
+  const port = String(await freePorts(3));
+  const up = spawn(binary, ["up", "--dir", dir, "--peers", "3", "--port", port], { stdio: "ignore" });
   const ended = once(up, "exit");
   const paused: number[] = [];
   onTestFinished(async () => {

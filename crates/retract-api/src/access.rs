@@ -62,6 +62,9 @@ pub struct Access {
     /// Who can open the document. Null for everyone with a token.
     #[schema(required = true)]
     pub authors: Option<Vec<String>>,
+    /// The document is in these, so only their members can open it, whatever `authors` says.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub matters: Vec<String>,
     /// Pass this as `seen` when sharing.
     pub revision: String,
     /// Only an admin can shut this author out.

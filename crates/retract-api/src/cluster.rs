@@ -14,6 +14,9 @@ pub struct Health {
     pub reason: Option<NotReady>,
     /// The members that this peer knows, itself included.
     pub peers: u32,
+    /// People can sign in here, at `/oauth/authorize`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sign_in: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -46,6 +49,20 @@ pub struct Me {
     /// The only documents that the token opens. Null if it is not limited.
     #[schema(required = true)]
     pub docs: Option<Vec<String>>,
+    /// The only matter that it opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub matter: Option<String>,
+    #[serde(default)]
+    #[schema(required = true)]
+    pub groups: Vec<String>,
+    /// Whom an agent works for.
+    #[serde(default, rename = "for")]
+    #[schema(required = true)]
+    pub works_for: Option<String>,
+    /// The token came from signing in.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signed_in: bool,
     pub peer: String,
     pub machine: String,
     /// The peer reaches no other machine, so the token may have been revoked without its knowing.
@@ -123,7 +140,15 @@ pub struct PeerStatus {
     pub machine: String,
     pub office: String,
     pub url: String,
-    /// It answered just now. If not, its figures are 0.
+    /// How many cores it uses, each for a lane with its own share of the documents. The figures are of all lanes.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub cores: u32,
+    /// How many it could use. That is 1 for a peer which others dial on loopback, or of an earlier release.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub usable_cores: u32,
+    /// All its lanes answered just now. One that did not adds nothing to the figures.
     pub up: bool,
     pub draining: bool,
     pub laptop: bool,
@@ -277,7 +302,8 @@ pub struct TokenChecked {
     pub revoked: bool,
 }
 
-/// Stops one token or laptop credential from working on any peer, open live connections included.
+/// Stops one token or laptop credential from working on any peer, open live connections included. An admin may name any.
+/// A person may name those that they have made for agents, and the one that they signed in with.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Revoke {

@@ -78,6 +78,12 @@ pub struct Page {
     /// Only entries by this kind of author.
     #[serde(skip_serializing_if = "is_default")]
     pub kind: Option<AuthorKind>,
+    /// Only runs with this task.
+    #[serde(skip_serializing_if = "is_default")]
+    pub task: Option<String>,
+    /// Only runs that are in the review queue.
+    #[serde(skip_serializing_if = "is_default")]
+    pub waiting: bool,
     /// Only entries whose ID starts so.
     #[serde(skip_serializing_if = "is_default")]
     pub prefix: Option<String>,

@@ -21,6 +21,10 @@ pub struct CreateDoc {
     /// In place of `text`: a Word file, in base64.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub docx: Option<String>,
+    /// In place of `text`: a document whose present text or clean Word file this one begins with, without its history or
+    /// comments. It gets that one's title, matter and list, which only an owner can widen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<String>,
     /// Who sent that file. Its version is then named `received`, and its comments are shared.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 1000)]
@@ -30,6 +34,9 @@ pub struct CreateDoc {
     pub replicas: Option<u8>,
     /// Restricts it from the start to these authors and its creator.
     pub authors: Option<Vec<String>>,
+    /// The matter to put it in. With neither this nor `authors`, it is private if the token came from signing in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matter: Option<String>,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
 }
@@ -97,6 +104,17 @@ pub struct Doc {
     /// The authors that it is restricted to. Null if it is open to everyone with a token.
     #[schema(required = true)]
     pub authors: Option<Vec<String>>,
+    /// The matter that it is in. There are several only after filings have raced.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub matters: Vec<String>,
+    /// What the caller may do with it.
+    #[serde(default)]
+    #[schema(nullable = false, required = true)]
+    pub role: Option<crate::Role>,
+    #[serde(default)]
+    #[schema(required = true)]
+    pub trashed: bool,
     /// Changes that this replica once stored are damaged, and no other has given them back. The text is without them.
     #[serde(default)]
     #[schema(required = true)]
@@ -117,6 +135,12 @@ pub struct Doc {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct ListDocs {
+    /// Only documents with a change of any kind after this time, also a comment, a revert or an acceptance.
+    #[serde(skip_serializing_if = "is_default")]
+    pub active_since: Option<u64>,
+    /// With `active_since`: how long to wait for one, if there is none.
+    #[serde(skip_serializing_if = "is_default")]
+    pub wait_ms: Option<u64>,
     /// Only documents whose title holds each of these words, in any case.
     #[serde(skip_serializing_if = "is_default")]
     #[param(max_length = 1000)]
@@ -124,6 +148,12 @@ pub struct ListDocs {
     /// Only documents whose ID starts so.
     #[serde(skip_serializing_if = "is_default")]
     pub prefix: Option<String>,
+    /// Only documents in this matter.
+    #[serde(skip_serializing_if = "is_default")]
+    pub matter: Option<String>,
+    /// Lists the trash, which is otherwise left out.
+    #[serde(skip_serializing_if = "is_default")]
+    pub trashed: bool,
     /// From 1 to 1,000. The default is 200.
     #[serde(skip_serializing_if = "is_default")]
     #[param(minimum = 1, maximum = 1000)]
@@ -152,6 +182,10 @@ pub struct DocSummary {
     pub id: String,
     pub title: String,
     pub updated_ms: u64,
+    /// With `active_since`: when its latest change of any kind reached a server.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub active_ms: Option<u64>,
     pub restricted: bool,
 }
 

@@ -61,13 +61,26 @@ pub struct Relocate {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Quote {
-    /// Must match once.
+    /// Must match once, or with `all` at least once.
     #[schema(min_length = 1)]
     pub find: String,
     pub replace: String,
     /// Looks only in this clause.
     #[serde(default, skip_serializing_if = "is_default")]
     pub clause: Option<String>,
+    /// Replaces every match.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub all: bool,
+    /// As the request's `again`, for this edit only.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub again: bool,
+}
+
+impl Quote {
+    /// One that must match once in the whole text.
+    pub fn new(find: impl Into<String>, replace: impl Into<String>) -> Self {
+        Self { find: find.into(), replace: replace.into(), ..Self::default() }
+    }
 }
 
 /// The whole new text of the document or of one clause. The peer works out which words changed.
@@ -117,13 +130,63 @@ pub struct AddClause {
     pub add_clause: NewClause,
 }
 
+/// A match that `all` has left as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Skipped {
+    /// Which of the request's edits, from 0.
+    pub edit: u32,
+    /// Where it is in the text as the edits before that one left it.
+    pub at: u32,
+    pub text: String,
+    pub reverted_by: Signed,
+}
+
+/// Any other edit, with one more field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Noted {
+    /// For reviewers, who see it with the passages that this edit makes. It is never exported.
+    // It may be null, but not absent, or an edit that fits no form would be tried as this one for ever.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required = true, max_length = 1000)]
+    pub note: Option<String>,
+    #[serde(flatten, serialize_with = "fields_of")]
+    #[schema(value_type = Object)]
+    pub edit: Box<Edit>,
+}
+
+/// Any other edit, with one more field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Insisted {
+    /// As the request's `again`, for this edit only.
+    pub again: bool,
+    #[serde(flatten, serialize_with = "fields_of")]
+    #[schema(value_type = Object)]
+    pub edit: Box<Edit>,
+}
+
+/// Flattening wraps its serializer in another, so the derived code would make types without end.
+fn fields_of<S: serde::Serializer>(edit: &Edit, out: S) -> Result<S::Ok, S::Error> {
+    match edit {
+        Edit::Splice(it) => it.serialize(out),
+        Edit::Quote(it) => it.serialize(out),
+        Edit::Rewrite(it) => it.serialize(out),
+        Edit::Move(it) => it.serialize(out),
+        Edit::Relocate(it) => it.serialize(out),
+        Edit::Restore(it) => it.serialize(out),
+        Edit::AddClause(it) => it.serialize(out),
+        Edit::Noted(it) => fields_of(&it.edit, out),
+        Edit::Insisted(it) => fields_of(&it.edit, out),
+    }
+}
+
 /// One edit. It sees the text as the edits before it in the request left it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
-    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?, read?}, {restore}, \
+    expecting = "an edit is {at, delete, insert}, {find, replace, clause?, all?}, {text, clause?, read?}, {restore}, \
                  {add_clause: {text, before or after}}, \
-                 {move: {at, len, to}} or {move: {clause?, find?}, before or after: {clause?, find?}}"
+                 {move: {at, len, to}} or {move: {clause?, find?}, before or after: {clause?, find?}}, \
+                 each with an optional `note` and `again`"
 )]
 pub enum Edit {
     Splice(Splice),
@@ -133,12 +196,26 @@ pub enum Edit {
     Relocate(Relocate),
     Restore(Restore),
     AddClause(AddClause),
+    Noted(Noted),
+    Insisted(Insisted),
 }
 
 impl Edit {
+    /// It without the fields that any edit may have.
+    pub fn bare(&self) -> &Self {
+        match self {
+            Self::Noted(Noted { edit, .. }) | Self::Insisted(Insisted { edit, .. }) => edit.bare(),
+            _ => self,
+        }
+    }
+
+    pub fn with_note(self, note: Option<String>) -> Self {
+        if note.is_some() { Self::Noted(Noted { note, edit: Box::new(self) }) } else { self }
+    }
+
     /// Whether it names its place by words alone, and so means the same at any base.
     pub fn is_quoted(&self) -> bool {
-        matches!(self, Self::Quote(_) | Self::Relocate(_) | Self::AddClause(_))
+        matches!(self.bare(), Self::Quote(_) | Self::Relocate(_) | Self::AddClause(_))
     }
 }
 
@@ -150,8 +227,26 @@ pub struct EditRequest {
     pub edits: Vec<Edit>,
     /// The version that the writer read, however old. Only quotes can do without it.
     pub base: Option<String>,
-    /// Without it, the peer groups the author's edits into runs itself.
+    /// Without it, a `label` or a `task`, the peer groups the author's edits into runs itself.
     pub run: Option<String>,
+    /// Without `run`: the edits get a run of their own with this label, which is opened and closed with them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(max_length = 1000)]
+    pub label: Option<String>,
+    /// That run's task. It is also the label, if there is none.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(min_length = 1, max_length = 1000)]
+    pub task: Option<String>,
+    /// For reviewers, who see it with each passage that these edits make. It is never exported.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(max_length = 1000)]
+    pub note: Option<String>,
+    /// Makes a change also where a person has taken it back. Without it, an agent's run with a `task` cannot.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub again: bool,
+    /// Writes nothing, and gives `hunks`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dry_run: bool,
     #[serde(default)]
     pub unit: Unit,
     /// Numbers in sequence each typed list that the edits change, and makes citations follow.
@@ -161,8 +256,9 @@ pub struct EditRequest {
     pub wait_ms: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct EditReply {
+    /// This and `run` are empty if nothing was written: for a dry run, and where a run of its own would change nothing.
     pub change: String,
     pub run: String,
     /// Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted` or `restyled`.
@@ -193,9 +289,20 @@ pub struct EditReply {
     /// The reverts that hold some or all of this run now, so that its writer learns of them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reverted_by: Vec<Signed>,
-    /// The citations that a renumbering has left as they were. Offsets are into the text at `version`.
+    /// The citations that a renumbering has left, and changes that a person had taken back. Offsets are into the text at `version`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub warnings: Vec<FileWarning>,
+    /// With `all`: how many places those quotes matched.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub matches: Option<u32>,
+    /// Those among them that it left, since a person has taken back the same change there.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skipped: Vec<Skipped>,
+    /// For a dry run: what it would change in the text at `version`, which is the present one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub hunks: Option<Vec<crate::Hunk>>,
     /// For a restore: the revert that it is, which has a report and an undo like any other.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revert: Option<String>,

@@ -36,7 +36,7 @@ pub struct Error {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub version: Option<String>,
-    /// For `run_reverted`, who took the run back and why.
+    /// For `run_reverted` and `taken_back`, who took the work back and why.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]
     pub reverted_by: Option<Box<Signed>>,
@@ -102,6 +102,8 @@ pub enum Code {
     RunClosed,
     /// 409.
     RunReverted,
+    /// 409: a person has taken back this very change at this place.
+    TakenBack,
     /// 409: this peer could not get a change that the request names, or learn where a run ends, in time.
     MissingChanges,
     /// 409: this key was used for a different request.
@@ -112,6 +114,8 @@ pub enum Code {
     ReadOnly,
     /// 409: it is not clear which version a returned file was made from.
     UnknownBase,
+    /// 409: the document is in the trash.
+    Trashed,
     /// 413: past one of the stated limits.
     TooLarge,
     /// 415: the file is no Word document that can be read.
@@ -142,10 +146,12 @@ impl Code {
             | Self::Ambiguous
             | Self::RunClosed
             | Self::RunReverted
+            | Self::TakenBack
             | Self::MissingChanges
             | Self::KeyReused
             | Self::ReadOnly
             | Self::UnknownBase
+            | Self::Trashed
             | Self::Conflict => 409,
             Self::UnsupportedFile => 415,
             Self::TooLarge => 413,

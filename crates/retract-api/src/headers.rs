@@ -18,3 +18,6 @@ pub const ALONE_ON: &str = "retract-alone-on";
 
 /// On the start of a sweep, with any value: another peer may have had its key. A peer that cannot rule that out answers 503.
 pub const RESENT: &str = "retract-resent";
+
+/// On a request that a peer passes on: the address of its client, for the access log. What a client says here is ignored.
+pub const ADDRESS: &str = "retract-address";

@@ -12,6 +12,7 @@
 //! | Call | Request | Reply |
 //! | --- | --- | --- |
 //! | `GET /v1/health` | | [`Health`] |
+//! | `GET /v1/ready` | | [`Health`] |
 //! | `GET /v1/openapi.json` | | the spec |
 //! | `GET /v1/me` | | [`Me`] |
 //! | `GET /v1/docs` | [`ListDocs`] | [`DocList`] |
@@ -20,6 +21,8 @@
 //! | `POST /v1/docs/{doc}/rename` | [`Rename`] | [`Receipt`] |
 //! | `POST /v1/docs/{doc}/share` | [`Share`] | [`Shared`] |
 //! | `GET /v1/docs/{doc}/access` | [`ReadAccess`] | [`Access`] |
+//! | `POST /v1/docs/{doc}/file` | [`FileDoc`] | [`Receipt`] |
+//! | `POST /v1/docs/{doc}/trash` | [`TrashDoc`] | [`Receipt`] |
 //! | `GET /v1/docs/{doc}/changes` | [`ReadChanges`] | [`Changes`] |
 //! | `GET /v1/docs/{doc}/outline` | [`Read`] | [`Outline`] |
 //! | `GET /v1/docs/{doc}/clauses/{clause}` | [`ReadClause`] | [`ClauseText`] |
@@ -28,6 +31,7 @@
 //! | `GET /v1/docs/{doc}/paragraphs` | [`ReadParagraphs`] | [`Paragraphs`] |
 //! | `POST /v1/docs/{doc}/exports` | [`ExportRequest`] | [`Exported`] |
 //! | `POST /v1/docs/{doc}/imports` | [`ImportRequest`] | [`Imported`] |
+//! | `POST /v1/docs/{doc}/sender` | [`NameSender`] | [`Receipt`] |
 //! | `POST /v1/docs/{doc}/edits` | [`EditRequest`] | [`EditReply`] |
 //! | `POST /v1/docs/{doc}/edits/undo` | [`UndoOwn`] | [`EditReply`] |
 //! | `POST /v1/docs/{doc}/runs` | [`OpenRun`] | [`RunOpened`] |
@@ -52,20 +56,33 @@
 //! | `GET /v1/docs/{doc}/places` | [`Read`] | [`Places`] |
 //! | `POST /v1/docs/{doc}/places/{place}/settle` | [`Settle`] | [`Settled`] |
 //! | `GET /v1/docs/{doc}/live` | WebSocket | see [`live`] |
+//! | `GET /v1/review` | [`ReadQueue`] | [`Queue`] |
+//! | `GET /v1/search` | [`SearchAll`] | [`Findings`] |
 //! | `POST /v1/sweeps` | [`SweepRequest`] | [`Sweep`] |
 //! | `GET /v1/sweeps/{sweep}` | | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/resume` | [`ResumeSweep`] | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/undo` | [`UndoSweep`] | [`Sweep`] |
 //! | `POST /v1/docs/{doc}/sweeps/{sweep}` | [`SweepStep`] | [`SweptDoc`] |
+//! | `GET /v1/matters` | [`ListMatters`] | [`MatterList`] |
+//! | `POST /v1/matters` | [`CreateMatter`] | [`MatterSaved`] |
+//! | `GET /v1/matters/{matter}` | | [`Matter`] |
+//! | `POST /v1/matters/{matter}/members` | [`SetMembers`] | [`MatterSaved`] |
+//! | `POST /v1/matters/{matter}/walls` (admin) | [`SetWall`] | [`Recorded`] |
+//! | `GET /v1/users` | [`ListUsers`] | [`UserList`] |
+//! | `POST /v1/users/{name}/disable` (admin) | [`DisableUser`] | [`Recorded`] |
+//! | `POST /v1/users/{name}/release` (admin) | [`Write`] | [`Recorded`] |
+//! | `GET /v1/tokens` | | [`TokenList`] |
+//! | `POST /v1/tokens` | [`CreateToken`] | [`TokenCreated`] |
 //! | `GET /v1/pins` | | [`Pins`] |
 //! | `PUT /v1/pins/{doc}`, `DELETE /v1/pins/{doc}` | | [`Pins`] |
 //! | `GET /v1/cluster` | | [`ClusterStatus`] |
 //! | `POST /v1/cluster/drain` (admin) | [`Drain`] | [`Draining`] |
 //! | `POST /v1/cluster/losses/accept` (admin) | [`AcceptLoss`] | [`LossAccepted`] |
 //! | `GET /v1/tokens/check` | [`CheckToken`] | [`TokenChecked`] |
-//! | `POST /v1/tokens/revoke` (admin) | [`Revoke`] | [`Revoked`] |
+//! | `POST /v1/tokens/revoke` | [`Revoke`] | [`Revoked`] |
 
 mod access;
+mod across;
 mod cluster;
 mod comments;
 mod common;
@@ -75,21 +92,26 @@ mod error;
 pub mod headers;
 pub mod limits;
 pub mod live;
+mod matters;
 mod reverts;
 mod runs;
 mod sweeps;
+mod users;
 mod versions;
 mod word;
 
 pub use access::*;
+pub use across::*;
 pub use cluster::*;
 pub use comments::*;
 pub use common::*;
 pub use docs::*;
 pub use edits::*;
 pub use error::*;
+pub use matters::*;
 pub use reverts::*;
 pub use runs::*;
 pub use sweeps::*;
+pub use users::*;
 pub use versions::*;
 pub use word::*;

@@ -1,4 +1,4 @@
-//! The most that a peer accepts. `docs/limits.md` gives the reason for each.
+//! The most that a peer accepts. `docs/limits.md` lists them for users.
 
 /// The characters in a document's present text. An edit that shrinks a document is always taken.
 pub const DOCUMENT_CHARS: usize = 10_000_000;

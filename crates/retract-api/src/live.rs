@@ -45,6 +45,9 @@ pub enum PeerMessage {
     Elsewhere(Elsewhere),
     /// Connect to one of these, and keep this connection until its welcome. The peer may close it after a second.
     Leaving(Elsewhere),
+    /// The peer's disk or link is slow, or it is cut off. It serves on, but try these, with `only_if_well`. None says that it
+    /// has recovered.
+    Sick(Elsewhere),
     Opened(Opened),
     Change(Change),
     Saved(Saved),
@@ -55,10 +58,14 @@ pub enum PeerMessage {
     Revert(Box<Revert>),
     Attributes(Attributes),
     Presence(Presence),
+    Slow(Slow),
     Pong {
         /// Only in the answer to a ping. As in [`Welcome`].
         #[serde(default, skip_serializing_if = "is_default")]
         unsaved_ms: Option<u64>,
+        /// The same.
+        #[serde(default, skip_serializing_if = "is_default")]
+        late_ms: u32,
     },
 }
 
@@ -108,6 +115,11 @@ pub struct Hello {
     /// A peer that is catching up or leaving may answer `elsewhere`, if it knows a fitter replica.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub movable: bool,
+    // Keeps a client from leaving one sick peer for another. Off because it can cost a round trip between the peers. Turn
+    // it on after `sick`. See journal/sick-machines.md.
+    /// A peer that is sick, or hears no other machine just now, refuses with `unavailable`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub only_if_well: bool,
     /// The URL of the peer that the client would rather use. If that is away, `leaving` names it once it is back and fit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
@@ -128,7 +140,13 @@ pub struct Welcome {
     pub others_unknown: bool,
     /// The name of this peer.
     pub peer: String,
+    /// By the caller's role or token, or because the document is in the trash.
     pub read_only: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub role: Option<crate::Role>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trashed: bool,
     #[serde(default)]
     pub format: crate::DocFormat,
     /// It was made from a .txt file, so nothing in it is Markdown.
@@ -137,6 +155,17 @@ pub struct Welcome {
     /// How long the oldest change to the document that was written on this peer has waited to be saved. 0 if none waits.
     #[serde(default)]
     pub unsaved_ms: u64,
+    /// The peer is busy, and has lately been so late again and again. Allow it a longer silence before you leave.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub late_ms: u32,
+}
+
+/// The peer is overloaded. Send requests in bursts, each once all before it are answered. An agent that streams on
+/// regardless has its connection ended with `rate_limited`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Slow {
+    /// The requests in a burst. Double it after each burst that brings no such message.
+    pub window: u32,
 }
 
 /// Other peers serve the document better than this one. Connect again, to one of these or to any other peer.
@@ -331,6 +360,8 @@ pub struct Failure {
 pub struct Attributes {
     pub title: String,
     pub authors: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trashed: bool,
 }
 
 /// A selection, by offsets into the text as its sender shows it. Receivers clamp it and map it through later patches.

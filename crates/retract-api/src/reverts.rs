@@ -42,6 +42,9 @@ pub struct RevertRequest {
     pub since: Option<Time>,
     #[serde(skip_serializing_if = "is_default")]
     pub until: Option<Time>,
+    /// With `author`: only their runs with this task.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
     // Off because taking back an author means all that they wrote. Turn it on to clear what nobody has reviewed. See
     // journal/comments-and-acceptances.md.
     /// With `author`: leaves the edits that a person has accepted.
@@ -61,6 +64,12 @@ pub struct RevertRequest {
     /// Passages take along what their agent has streamed on there since.
     #[serde(skip_serializing_if = "is_default")]
     pub previewed: Option<String>,
+    // Gains the report's time, which is most of a large revert's. Off because a reviewer must read what was kept. Turn it on
+    // to show at once that the revert is saved. See journal/quick-reverts.md.
+    /// Answers as soon as it is saved, with `kept`, `check`, `spots` and `outvoted` empty, and no `moved` or `tally`. Send the
+    /// request again with its `key` and without this, to get those.
+    #[serde(skip_serializing_if = "is_default")]
+    pub skip_report: bool,
     /// Why. History shows it, and the run's writer is told.
     #[serde(skip_serializing_if = "is_default")]
     #[schema(max_length = 1000)]
@@ -88,6 +97,9 @@ pub enum Choice {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct UndoRevert {
+    /// As for a revert.
+    #[serde(skip_serializing_if = "is_default")]
+    pub skip_report: bool,
     #[schema(max_length = 1000)]
     pub reason: String,
     pub unit: Unit,

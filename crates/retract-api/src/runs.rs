@@ -11,6 +11,10 @@ pub struct OpenRun {
     #[serde(default)]
     #[schema(max_length = 1000)]
     pub label: String,
+    /// A name that it shares with other runs, such as one rule of a playbook.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 1000)]
+    pub task: Option<String>,
     // Groups typing into runs that nobody has to close. The gain was not measured. Off because a task that pauses would
     // be split, and not taken back as one. Turn it on for a person's typing. See journal/service.md.
     /// For typing: the peer closes the run after a minute's pause or ten minutes' length.
@@ -55,6 +59,10 @@ pub struct Run {
     #[schema(required = true)]
     pub untracked: bool,
     pub label: String,
+    /// The name that it shares with other runs.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub task: Option<String>,
     /// The first and the last change that hold edits. Null if there are none.
     #[schema(required = true)]
     pub first: Option<String>,
@@ -125,6 +133,10 @@ pub struct Passage {
     #[serde(default)]
     #[schema(required = true)]
     pub review: Review,
+    /// In a run's redline: what its author noted with its edits, the oldest first.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub notes: Vec<String>,
     /// Who last accepted it, while it is `accepted`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_by: Option<String>,

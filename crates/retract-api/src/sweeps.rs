@@ -13,6 +13,12 @@ pub struct SweepRequest {
     pub author: String,
     pub since: Option<Time>,
     pub until: Option<Time>,
+    /// Only the author's runs with this task.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub task: Option<String>,
+    /// Only in this matter's documents.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub matter: Option<String>,
     // Off because taking back an author means all that they wrote. Turn it on to clear what nobody has reviewed. See
     // journal/comments-and-acceptances.md.
     /// Leaves the edits that a person has accepted.

@@ -256,12 +256,22 @@ pub struct ExportRequest {
     pub to: Option<String>,
     #[serde(default)]
     pub comments: ExportedComments,
-    /// Sends it although it holds your hidden text, or words of a base that the party never had.
+    /// Sends it although it holds your hidden text, words of a base that the party never had, or numbers that may not be meant.
     #[serde(default, skip_serializing_if = "is_default")]
     pub confirm: bool,
     /// Gives the warnings without the file, and writes nothing.
     #[serde(default)]
     pub dry_run: bool,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NameSender {
+    /// The party that sent the document's first file. It gets that file back whole, with its comments.
+    #[schema(min_length = 1, max_length = 1000)]
+    pub from: String,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
 }

@@ -1,9 +1,9 @@
-//! Drives a Retract cluster through its public API alone.
+//! Drives a Retract cluster through its public API alone. Only [`load::engine`] calls the engine itself.
 //!
 //! [`load`] measures waits under a firm's traffic. [`record`] writes down every request and answer of a workload that
 //! hunts for races, for `retract-check` to judge. [`drill`] replaces every disk and machine of a cluster of its own.
 //! `floor` serves the same traffic with only the unavoidable work, for comparison.
-//! `docs/scale.md` and `docs/fault-testing.md` are the manuals.
+//! `docs/speed.md` and `docs/testing.md` are the manuals.
 
 mod clock;
 mod cluster;

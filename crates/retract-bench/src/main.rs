@@ -15,6 +15,8 @@ enum Command {
     Create(load::CreateOptions),
     /// Types into those documents, reverts agents' runs, times both, and checks the text on every replica.
     Load(load::Options),
+    /// Times each step of those reverts on the engine alone, and prints a digest of all that it wrote and reported.
+    Engine(load::EngineOptions),
     /// Adds up the results of several generators.
     Merge { results: Vec<PathBuf> },
     /// Starts servers that do only the unavoidable work of that load, and times them.
@@ -42,6 +44,7 @@ async fn main() -> Result<ExitCode> {
     let right = match Command::parse() {
         Command::Create(options) => load::create(options).await.map(|()| true)?,
         Command::Load(options) => show(&load::run(options).await?),
+        Command::Engine(options) => load::engine(&options)?,
         Command::Merge { results } => {
             let mut total = load::Results::default();
             for path in results {

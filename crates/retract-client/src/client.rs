@@ -12,7 +12,7 @@ use crate::{Doc, Result};
 
 /// One author's connection to a cluster. Cheap to clone.
 #[derive(Clone)]
-pub struct Client(Transport);
+pub struct Client(pub(crate) Transport);
 
 impl Client {
     /// Starts with the first of `urls`, and falls back on the others and on the peers that replies name.
@@ -26,11 +26,19 @@ impl Client {
     where
         F: Future<Output = http::Response<Bytes>> + Send + 'static,
     {
-        let mut client = Self::new(["http://localhost"], "")?.fixed();
+        let client = Self::new(["http://localhost"], "")?.fixed();
         // Named only now, since an HTTPS address would have had the system's certificates read in vain.
         client.0.urls()[0] = url.into();
-        client.0.handler = Some(Arc::new(move |request| Box::pin(handle(request))));
-        Ok(client)
+        Ok(client.handled_by(handle))
+    }
+
+    /// The same client, which hands its requests to other routes.
+    pub fn handled_by<F>(mut self, handle: impl Fn(http::Request<Bytes>) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = http::Response<Bytes>> + Send + 'static,
+    {
+        self.0.handler = Some(Arc::new(move |request| Box::pin(handle(request))));
+        self
     }
 
     /// How long a call keeps trying after failures. The default is 15 s. With zero, it tries each peer once.
@@ -78,6 +86,16 @@ impl Client {
 
     pub async fn docs(&self, query: &api::ListDocs) -> Result<api::DocList> {
         self.0.call(Request::get(&["docs"]).query(query)).await
+    }
+
+    /// One page of the runs of agents and outsiders that wait for a reviewer.
+    pub async fn review(&self, query: &api::ReadQueue) -> Result<api::Queue> {
+        self.0.call(Request::get(&["review"]).query(query)).await
+    }
+
+    /// One page of the documents that have a phrase.
+    pub async fn search(&self, query: &api::SearchAll) -> Result<api::Findings> {
+        self.0.call(Request::get(&["search"]).query(query)).await
     }
 
     pub async fn health(&self) -> Result<api::Health> {

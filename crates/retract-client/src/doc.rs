@@ -133,6 +133,12 @@ impl Doc {
         self.post(&["imports"], &request).await
     }
 
+    /// Says who sent the first file, if its import did not.
+    pub async fn name_sender(&self, mut request: api::NameSender) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["sender"], &request).await
+    }
+
     pub async fn search(&self, query: &api::Search) -> Result<api::Matches> {
         self.get(&["search"], query).await
     }
@@ -149,6 +155,17 @@ impl Doc {
     pub async fn share(&self, mut request: api::Share) -> Result<api::Shared> {
         ensure_key(&mut request.key);
         self.post(&["share"], &request).await
+    }
+
+    /// Puts the document in a matter.
+    pub async fn file(&self, mut request: api::FileDoc) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["file"], &request).await
+    }
+
+    pub async fn trash(&self, mut request: api::TrashDoc) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["trash"], &request).await
     }
 
     /// Who can open the document, and a page of the history of that.
@@ -333,11 +350,11 @@ impl Run {
             return Err(Error::adjusted());
         }
         let is_whole = |edit: &api::Edit| {
-            matches!(edit, api::Edit::Rewrite(api::Rewrite { clause: None, .. }) | api::Edit::Restore(_))
+            matches!(edit.bare(), api::Edit::Rewrite(api::Rewrite { clause: None, .. }) | api::Edit::Restore(_))
         };
         let mut on_own_copy = edits.iter().take_while(|edit| !is_whole(edit));
         let was_restyled = self.restyled.as_ref() == Some(&self.base);
-        if was_restyled && on_own_copy.any(|edit| matches!(edit, api::Edit::Splice(_) | api::Edit::Move(_))) {
+        if was_restyled && on_own_copy.any(|edit| matches!(edit.bare(), api::Edit::Splice(_) | api::Edit::Move(_))) {
             return Err(Error::restyled());
         }
         let stays_restyled = was_restyled && !edits.iter().any(is_whole);

@@ -24,6 +24,7 @@
 mod client;
 mod doc;
 mod error;
+mod firm;
 pub mod live;
 mod progress;
 mod proxy;
@@ -38,5 +39,7 @@ pub use error::{Error, Result};
 pub use retract_api as api;
 #[doc(hidden)]
 pub use tls::config as tls_config;
+#[doc(hidden)]
+pub use transport::http_client;
 pub use transport::new_key;
 pub use written::Written;

@@ -17,8 +17,12 @@ impl Progress {
         *lock(&self.0) = Some(Instant::now());
     }
 
+    pub fn last(&self) -> Option<Instant> {
+        *lock(&self.0)
+    }
+
     pub fn has_passed_since(&self, then: Instant) -> bool {
-        *lock(&self.0) > Some(then)
+        self.last() > Some(then)
     }
 
     /// Runs `work` until it ends, or nothing has passed for `limit`.

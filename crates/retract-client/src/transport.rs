@@ -644,6 +644,12 @@ impl Transport {
     }
 }
 
+/// For other servers than peers, with the same certificates and proxy. It follows no redirect.
+pub fn http_client(secure: bool) -> Result<reqwest::Client> {
+    let tls = crate::tls::config(secure).map_err(|error| Error::Invalid(format!("cannot set up TLS: {error}")))?;
+    Ok(pool(&tls, &crate::proxy::from_environment()?))
+}
+
 fn pool(tls: &rustls::ClientConfig, proxy: &Option<reqwest::Proxy>) -> reqwest::Client {
     let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
     let http = proxy.iter().cloned().fold(http, reqwest::ClientBuilder::proxy);

@@ -64,7 +64,7 @@ fn peer_on(
 async fn edit(placed: bool, scripts: [Vec<Option<(u16, &'static str)>>; 2]) -> (Result<(), Error>, [Vec<String>; 2]) {
     let peers = scripts.map(|script| peer(script, Some(true)));
     let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap().patience(Duration::from_secs(2));
-    let edits = vec![api::Edit::Quote(api::Quote { find: "a".into(), replace: "b".into(), clause: None })];
+    let edits = vec![api::Edit::Quote(api::Quote::new("a", "b"))];
     let (run, base) = (placed.then(|| "r".into()), placed.then(|| "v".into()));
     let result = client.doc("d").edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
     (result.map(drop), peers.map(|(_, bodies)| bodies.try_iter().map(|(body, _)| body).collect()))

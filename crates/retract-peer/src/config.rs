@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use retract_sync::{Level, Tuning};
+use retract_sync::{Level, MAX_LANES, Tuning};
 
+use crate::Oidc;
 use crate::access::{Credential, Denied};
 
 /// Addresses are `HOST:PORT`, where port 0 picks a free one.
@@ -28,12 +29,18 @@ pub struct Config {
     /// The address that clients should use, if it does not follow from `http`.
     pub url: Option<String>,
     pub transport: Transport,
+    /// Without it, only tokens that were made with the key let anyone in.
+    pub oidc: Option<Oidc>,
     /// How long a client's connection is kept without a request.
     pub idle_timeout: Duration,
     /// Any peers of the cluster. Only the folder that was [founded](crate::found) can do without.
     pub join: Vec<String>,
     /// The highest format level that this peer lists.
     pub level: Level,
+    /// How many lanes it runs, each a whole peer on a thread of its own. They share the memory budget.
+    pub cores: usize,
+    /// How many it could run, for `status` to suggest.
+    pub usable_cores: usize,
     pub tuning: Tuning,
     /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
     pub clock_error_ms: i64,
@@ -56,9 +63,12 @@ impl Config {
             http: "127.0.0.1:0".to_owned(),
             url: None,
             transport: Transport::Loopback,
+            oidc: None,
             idle_timeout: Self::IDLE_TIMEOUT,
             join: Vec::new(),
             level: Level::NEWEST,
+            cores: 1,
+            usable_cores: 1,
             tuning: Tuning::default(),
             clock_error_ms: 0,
         }
@@ -88,8 +98,19 @@ pub enum StartError {
     NotDiallable(SocketAddr),
     #[error("a peer with the cluster's key needs --listen")]
     NoListen,
+    #[error("--cores is from 1 to {MAX_LANES}, and a laptop uses one")]
+    TooManyCores,
+    #[error("{0} should hold a number from 1 to {MAX_LANES}; give --cores")]
+    Cores(PathBuf),
+    #[error(
+        "another number of cores has documents copied within the folder, which needs {needed_mib} MiB free; \
+         make room, or keep --cores {before}"
+    )]
+    NoRoom { before: usize, needed_mib: u64 },
     #[error("cannot use {0} for HTTPS: {1}")]
     Certificate(PathBuf, String),
+    #[error("cannot set up sign-in: {0}")]
+    SignIn(String),
     #[error("the key file's certificate is unusable: {0}")]
     Credential(#[from] rustls::Error),
     #[error("cannot open {0}: {1}")]

@@ -46,9 +46,12 @@ impl Disk {
             usual.store((time.as_micros() as u64).clamp(old - old / 16, old + old / 16 + 1), Ordering::Relaxed);
         };
         let threads = vec![
-            spawn("commit", move || commit_until_stopped(store, &arrivals, &jobs, &completions, observe)),
+            spawn("commit", move || {
+                crate::priority::take_short_slices(0);
+                commit_until_stopped(store, &arrivals, &jobs, &completions, observe);
+            }),
             spawn("bulk", move || {
-                crate::peer::yield_to_typing();
+                crate::priority::yield_to_typing();
                 waiting_jobs.into_iter().try_for_each(|job| see_through(job, &folder, &results));
             }),
         ];

@@ -41,10 +41,13 @@ pub async fn run(shell: Shell, rhythm: Arc<Rhythm>, mut completions: UnboundedRe
             () = shell.0.touched.notified() => {}
         }
         let counters = shell.peek(|node| node.counters());
-        if rhythm.review(Instant::now(), counters.changes_written + counters.changes_received) {
+        let is_busy = rhythm.review(Instant::now(), counters.changes_written + counters.changes_received);
+        let is_hurried = shell.schedule().is_hurried();
+        rhythm.set_hurried(is_hurried);
+        if is_busy && !is_hurried {
             commit_first(shell, &mut completions);
         }
-        shell.schedule().stretch_rounds(rhythm.extra_tick());
+        shell.schedule().follow_ticks(is_busy, rhythm.extra_tick());
         shell.rooms().set_extra_hold(rhythm.extra_hold());
         shell.flush();
         // An early tick is harmless, so the timer is touched only when the deadline comes closer.

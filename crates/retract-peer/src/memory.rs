@@ -8,6 +8,20 @@ const WORTH_BYTES: usize = 16 << 20;
 /// So many small documents can leave their traces without the total ever having been large.
 const WORTH_EVICTIONS: u64 = 500;
 
+/// Has each block of 16 MiB or more go back to the system when it is freed. By itself the allocator comes to keep those of up
+/// to 32 MiB in its heaps, where the passing copies of long texts leave holes as large as the documents' whole budget.
+/// Such a block needs fresh pages each time: from 8 MiB, a refill with texts of 9 MB took twice as long.
+pub fn return_large_blocks() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code)]
+    // SAFETY: It takes no pointer, and only sets two numbers that later calls of the allocator read.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        // That ends its own tuning of this too, which goes up to so much.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+    }
+}
+
 #[derive(Default)]
 pub struct Trimmer {
     /// The most that the loaded documents have taken since the last trim.

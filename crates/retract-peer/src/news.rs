@@ -21,17 +21,18 @@ impl Standing {
 }
 
 pub async fn log(shell: Shell) {
+    let lane = shell.profile().lane();
     let mut before = Standing { ailment: None, ..shell.peek(Standing::of) };
     loop {
         tokio::time::sleep(EVERY).await;
         let now = shell.peek(Standing::of);
-        if now.level != before.level {
+        if now.level != before.level && lane == 0 {
             tracing::info!(
                 format_level = now.level.0,
                 "the format level has risen; earlier releases can no longer be used"
             );
         }
-        if let Some(level) = now.outdated_by.filter(|_| before.outdated_by.is_none()) {
+        if let Some(level) = now.outdated_by.filter(|_| before.outdated_by.is_none() && lane == 0) {
             tracing::error!(
                 format_level = level.0,
                 "this peer is too old for its cluster; it keeps its edits, and syncs once it is upgraded"
@@ -39,8 +40,8 @@ pub async fn log(shell: Shell) {
         }
         match now.ailment {
             same if same == before.ailment => {}
-            Some(cause) => tracing::warn!(?cause, "this peer keeps its clients waiting"),
-            None => tracing::info!("this peer is well again"),
+            Some(cause) => tracing::warn!(?cause, lane, "this peer keeps its clients waiting"),
+            None => tracing::info!(lane, "this peer is well again"),
         }
         before = now;
     }

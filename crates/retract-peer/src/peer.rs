@@ -1,41 +1,42 @@
-//! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
+//! Starts and stops a process's lanes. The first one's thread also listens on both ports, and opens the others.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
-use retract_service::{Clock as _, Service};
-use retract_store::{Completion, Folder, Recovered, Store};
-use retract_sync::{ClusterId, FoundingError, Level, Membership, Node, PeerId, Profile, Release};
+use futures_util::future::join_all;
+use retract_store::{Completion, Folder, Store};
+use retract_sync::{ClusterId, FoundingError, Hindrance, Level, MAX_LANES, Node, PeerId, Profile};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
 
 use crate::access::Claims;
+use crate::access_log::AccessLog;
 use crate::clock::{Clock, random};
-use crate::disk::Disk;
+use crate::folders::{self, Opened};
+use crate::lane::{self, Process, Thread};
+use crate::lanes::{Lane, Lanes};
 use crate::metrics::{self, Metrics};
-use crate::net::forward::Forwarder;
-use crate::net::http::HttpServer;
-use crate::net::links::Links;
+use crate::net::http::{Certificate, HttpServer};
 use crate::net::listen::Listener;
 use crate::net::secure::Secure;
-use crate::rhythm::Rhythm;
-use crate::shell::{Shared, Tokio};
-use crate::{Config, Shell, StartError, driver, net, news};
+use crate::sign_in::{self, Provider};
+use crate::{Config, StartError, net};
 
-/// Tasks that run before the loop looks at its sockets again, if that many are ready. Enough for all of a busy turn,
-/// which the runtime's 61 would cut into pieces with a commit each.
-const TURN_POLLS: u32 = 2_048;
+/// How often the first lane looks for others to open: while it is joining, afterwards, and after a failure.
+const JOINING_GAP: Duration = Duration::from_millis(10);
+const USUAL_GAP: Duration = Duration::from_millis(500);
+const FAILED_GAP: Duration = Duration::from_secs(10);
 
 /// A running peer. Dropping it hands its clients on, and stops it cleanly.
 pub struct Peer {
     profile: Profile,
-    stop: Option<oneshot::Sender<()>>,
-    thread: Option<JoinHandle<()>>,
+    reload: Arc<Notify>,
+    _first_lane: Thread,
 }
 
 impl Peer {
@@ -46,45 +47,38 @@ impl Peer {
         config: Config,
         pages: impl FnOnce(&str, Router) -> Router + Send + 'static,
     ) -> Result<Self, StartError> {
-        let (stop, stopped) = oneshot::channel();
+        crate::memory::return_large_blocks();
         let (report, started) = std::sync::mpsc::channel();
-        let thread = std::thread::Builder::new().name("peer".to_owned()).spawn(move || {
-            let rhythm = Arc::new(Rhythm::new(Instant::now()));
-            let (resting, waking) = (rhythm.clone(), rhythm.clone());
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .event_interval(TURN_POLLS)
-                .global_queue_interval(TURN_POLLS)
-                .on_thread_park(move || resting.rest())
-                .on_thread_unpark(move || waking.wake())
-                .thread_name("worker")
-                .on_thread_start(yield_to_typing)
-                .build();
-            runtime.expect("the system can start a runtime").block_on(async {
-                let (shell, service, completions) = match assemble(config, pages).await {
-                    Ok(assembled) => assembled,
-                    Err(error) => return drop(report.send(Err(error))),
+        let reload = Arc::new(Notify::new());
+        let reloads = reload.clone();
+        let first_lane = Thread::spawn(0, async move |rhythm, stopped| {
+            let (process, completions, mut others) = match assemble(config, pages, reloads).await {
+                Ok(assembled) => assembled,
+                Err(error) => return drop(report.send(Err(error))),
+            };
+            let shell = &process.lanes.first().shell;
+            report.send(Ok(shell.profile().clone())).ok();
+            let until = async {
+                tokio::select! { _ = stopped => {}, () = open_lanes(&process, &mut others) => {} }
+                let hand_on = async |lane: &Lane| {
+                    let service = lane.service.clone();
+                    lane.run(async move { service.hand_clients_on().await }).await
                 };
-                report.send(Ok(shell.profile().clone())).ok();
-                // As a task, the driver takes its turn after those that were ready before it.
-                let mut driver = tokio::spawn(driver::run(shell.clone(), rhythm, completions));
-                let handed_on = async {
-                    stopped.await.ok();
-                    service.hand_clients_on().await;
-                };
-                tokio::select! {
-                    ended = &mut driver => std::panic::resume_unwind(ended.expect_err("it never ends").into_panic()),
-                    () = handed_on => driver.abort(),
-                }
-                shell.with(|node, now| node.prepare_to_stop(now));
-                shell.flush();
-                shell.0.disk.stop();
-                tracing::info!("stopped");
-            });
+                join_all(process.lanes.iter().map(hand_on)).await;
+                others.iter_mut().for_each(Thread::begin_stopping);
+            };
+            lane::drive(shell, rhythm, completions, until).await;
+            drop(others);
+            process.access_log.sync();
+            tracing::info!("stopped");
         });
-        let thread = Some(thread.expect("the system can start a thread"));
         let profile = started.recv().expect("the peer's thread panicked")?;
-        Ok(Self { profile, stop: Some(stop), thread })
+        Ok(Self { profile, reload, _first_lane: first_lane })
+    }
+
+    /// Has it read its certificate, that one's key and the secret for signing in again. No connection is closed.
+    pub fn reload(&self) {
+        self.reload.notify_one();
     }
 
     /// Its name and its addresses, with the ports that it really has.
@@ -93,114 +87,141 @@ impl Peer {
     }
 }
 
-impl Drop for Peer {
-    fn drop(&mut self) {
-        self.stop.take();
-        self.thread.take().map(JoinHandle::join);
-    }
-}
-
-/// Lowers the calling thread's priority, so that on one core the event loop runs first. Only Linux sets it per thread.
-pub(crate) fn yield_to_typing() {
-    take_short_slices(10);
-}
-
-/// A thread that has the core keeps it for a slice of some milliseconds. This asks for the shortest slice, which kernels
-/// before 6.12 ignore, and lowers the thread's priority by `nicer`.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(crate) fn take_short_slices(nicer: i32) {
-    #[cfg(target_os = "linux")]
-    if let Ok(sched_nice) = rustix::process::nice(nicer) {
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_OTHER as u32,
-            sched_flags: 0,
-            sched_nice,
-            sched_priority: 0,
-            sched_runtime: 100_000,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        #[allow(unsafe_code)]
-        // SAFETY: The call only reads the attributes, which state their own size and outlive it.
-        unsafe {
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-        }
-    }
-}
-
 async fn assemble(
     config: Config,
     pages: impl FnOnce(&str, Router) -> Router,
-) -> Result<(Shell, Service, UnboundedReceiver<Vec<Completion>>), StartError> {
-    let laptop = config.credential.laptop_token();
-    let in_folder = |error| StartError::Store(config.dir.clone(), error);
-    let folder = lock(&config.dir).await.map_err(in_folder)?;
+    reloads: Arc<Notify>,
+) -> Result<(Arc<Process>, UnboundedReceiver<Vec<Completion>>, Vec<Thread>), StartError> {
+    let laptop = config.credential.laptop_token().map(Claims::unverified).transpose()?;
+    if !(1..=if laptop.is_some() { 1 } else { MAX_LANES }).contains(&config.cores) {
+        return Err(StartError::TooManyCores);
+    }
+    let folder = folders::lock(&config.dir)?;
     let http = HttpServer::bind(&config.http, &config.transport, config.idle_timeout).await?;
     let listener = match (&laptop, &config.listen) {
         (Some(_), _) => None,
         (None, Some(address)) => Some(Listener::bind(address).await?),
         (None, None) => return Err(StartError::NoListen),
     };
+    let provider = config.oidc.clone().map(|oidc| Provider::new(oidc, &config.credential)).transpose();
+    let provider = provider.map_err(StartError::SignIn)?.map(Arc::new);
     let mut profile = profile(&config, &http, listener.as_ref())?;
-    // Before recovery, which may write.
-    check_readable(&config.dir, &retract_store::read_blobs(&folder).map_err(in_folder)?, config.level)?;
-    let (store, recovered) = Store::open(folder.clone(), retract_store::Options::default()).map_err(in_folder)?;
-    if let Some(token) = &laptop {
-        let claims = Claims::unverified(token)?;
+    if let Some(claims) = laptop {
         (profile.id, profile.owner) = (PeerId::derive("laptop", &claims.id), Some(claims.author));
     }
-    log_recovery(&recovered);
+    let secure = Secure::new(&config.credential)?.beside(&profile.address, listener.as_ref().map(Listener::address));
+    folders::check(&config.dir, &folder, config.level)?;
+    folders::store_cores(&config.dir, config.cores)?;
+    let (first, others) = recover_all(&config, folder, profile.owner.is_none())?;
+    let documents: usize = others.iter().map(|(_, it)| it).chain([&first]).map(|it| it.recovered.docs.len()).sum();
 
-    let (clock, metrics, secure) =
-        (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
-    let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
-    let release = Release { level: config.level, ..Release::this() };
-    let settings =
-        retract_sync::Config { me: profile, join: config.join, key_mark, release, seed, tuning: config.tuning };
-    let documents = recovered.docs.len();
-    let mut node = Node::new(clock.now(), settings, recovered);
-    let profile = node.profile().clone();
-    let Profile { id, name, machine, office, address, url, .. } = &profile;
-    tracing::info!(%id, name, machine, office, address, url, documents, release = node.release().number, format_level = node.level().0, "started");
-    if node.cluster().is_none() {
-        tracing::info!("joining through --join; a new cluster needs `retract found` on one server's folder first");
-    }
-    config.credential.notary().into_iter().for_each(|notary| node.set_notary(notary));
-    let (disk, completions) = Disk::start(store, folder, metrics.commits.clone());
-    let shared = Arc::new(Shared {
-        touched: Notify::new(),
-        links: Links::new(secure.clone()),
-        forwarder: Forwarder::new(secure.clone()),
-        clock,
-        disk,
-        metrics,
-    });
-    let host = Tokio(shared.clone());
-    let shell =
-        Shell(shared, retract_service::Core::new(node, profile, config.credential.gate(), Arc::new(clock), host));
-    // The runtime would otherwise make every socket after the 128th of a round look full.
-    tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
-    tokio::spawn(news::log(shell.clone()));
-    tokio::spawn(shell.1.clone().call_rounds());
+    let (clock, lanes) = (Clock::start(config.clock_error_ms), Arc::new(Lanes::new(config.cores)));
+    let (metrics, access_log) = (Arc::new(Metrics::new()), Arc::new(AccessLog::new(config.dir.clone())));
+    let process = Arc::new(Process { config, clock, secure, metrics, access_log, lanes: lanes.clone() });
+    let (first, completions) = process.assemble(profile, process.config.join.clone(), first);
+    first.shell.peek(|node| log_start(node, documents, lanes.cores));
+    let (threads, started): (Vec<_>, Vec<_>) =
+        others.into_iter().map(|(number, opened)| process.start_lane(number, opened)).unzip();
+    join_all(started).await;
 
-    let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
-    let service = Service::new(shell.1.clone());
-    let api = net::api::router(service.clone(), |api| pages(&shell.profile().url, api).route("/metrics", scrape));
+    let scrape = axum::routing::get(metrics::scrape).with_state(lanes.clone());
+    let all = lanes.clone();
+    let answer = move |request| {
+        let all = all.clone();
+        async move { all.answer(request).await }
+    };
+    let oauth = sign_in::routes(provider.clone(), first.shell.clone(), first.service.clone());
+    let pages = |api| pages(&first.shell.profile().url, api).route("/metrics", scrape).merge(oauth);
+    tokio::spawn(reload_when_told(reloads, http.certificate(), provider));
+    let api = net::api::router(first.service.clone(), answer, pages);
     if let Some(listener) = listener {
-        tokio::spawn(net::serve_peers(shell.clone(), listener, secure, api.clone()));
+        tokio::spawn(net::serve_peers(lanes.clone(), listener, process.secure.clone()));
     }
-    let api = api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request));
-    tokio::spawn(http.serve(api, shell.schedule().clone()));
-    Ok((shell, service, completions))
+    let api = api.layer(axum::middleware::from_fn_with_state(process.metrics.clone(), metrics::time_request));
+    tokio::spawn(http.serve(api, lanes));
+    Ok((process, completions, threads))
 }
 
-/// Whether a program that lists the levels up to this one may use the folder that has these values.
-pub fn check_readable(dir: &Path, blobs: &BTreeMap<String, Vec<u8>>, listed: Level) -> Result<(), StartError> {
-    match Membership::of(blobs, listed) {
-        Membership::Unreadable => Err(StartError::Roster(dir.into())),
-        Membership::Later(level) => Err(StartError::Level(dir.into(), level, listed)),
-        Membership::None | Membership::Of(_) => Ok(()),
+async fn reload_when_told(
+    reloads: Arc<Notify>,
+    certificate: Option<Arc<Certificate>>,
+    provider: Option<Arc<Provider>>,
+) {
+    loop {
+        reloads.notified().await;
+        let certificate = certificate.as_ref().map(|it| ("the certificate", it.reload().map_err(|it| it.to_string())));
+        for (what, result) in
+            certificate.into_iter().chain(provider.as_ref().map(|it| ("the OIDC secret", it.reload())))
+        {
+            match result {
+                Ok(()) => tracing::info!("reloaded {what}"),
+                Err(error) => tracing::error!(error, "cannot reload {what}, and keeps the old one"),
+            }
+        }
+    }
+}
+
+/// Reads the folders of all lanes at once.
+fn recover_all(config: &Config, first: Folder, is_server: bool) -> Result<(Opened, Vec<(usize, Opened)>), StartError> {
+    let (dir, level) = (&config.dir, config.level);
+    std::thread::scope(|scope| {
+        let numbers = folders::lane_dirs(dir).map(|(number, _)| number).filter(|number| is_server && *number > 0);
+        let others = Vec::from_iter(numbers.map(|it| (it, scope.spawn(move || folders::open_lane(dir, it, level)))));
+        let first = folders::recover(dir, first)?;
+        let mut needed = Vec::new();
+        for (number, opening) in others {
+            let opened = opening.join().expect("recovery does not panic")?;
+            if number < config.cores || !folders::remove_if_spent(dir, number, &opened) {
+                needed.push((number, opened));
+            }
+        }
+        Ok((first, needed))
+    })
+}
+
+fn log_start(node: &Node, documents: usize, cores: usize) {
+    let (Profile { id, name, machine, office, address, url, .. }, release) = (node.profile(), &node.release().number);
+    tracing::info!(%id, name, machine, office, address, url, documents, cores, release, format_level = node.level().0, "started");
+    if node.cluster().is_none() {
+        tracing::info!("joining through --join; a new cluster needs `retract found` on one server's folder first");
+    } else if cores > 1 && node.level() < Level::SECOND {
+        tracing::info!("using one core until the cluster's format level has risen to {}", Level::SECOND);
+    }
+    let available = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_LANES);
+    if cores == 1 && available > 1 && node.profile().owner.is_none() {
+        tracing::info!("using one core; `--cores {available}` would use more, unless other peers share this machine");
+    }
+}
+
+/// Opens the lanes that have no folder: new ones, and those that have lost theirs. Earlier releases could not dial them.
+async fn open_lanes(process: &Arc<Process>, threads: &mut Vec<Thread>) {
+    let (lanes, first) = (&process.lanes, &process.lanes.first().shell);
+    loop {
+        let wanted = |node: &Node| {
+            let may_open = node.is_ready() && node.cluster_level() >= Level::SECOND && node.profile().owner.is_none();
+            let new = (0..lanes.cores).filter(|_| !node.is_leaving());
+            BTreeSet::from_iter(may_open.then(|| new.chain(node.listed_lanes())).into_iter().flatten())
+        };
+        let mut gap = if lanes.cores > 1 && !first.peek(Node::is_ready) { JOINING_GAP } else { USUAL_GAP };
+        let (dir, level) = (&process.config.dir, process.config.level);
+        let open =
+            |(number, dir): (usize, PathBuf)| (number, spawn_blocking(move || folders::open_lane(&dir, number, level)));
+        let lacking = first.peek(wanted).into_iter().filter(|number| lanes.get(*number).is_none());
+        for (number, opening) in Vec::from_iter(lacking.map(|number| (number, dir.clone())).map(open)) {
+            match opening.await.expect("recovery does not panic") {
+                Ok(opened) => {
+                    let (thread, started) = process.start_lane(number, opened);
+                    threads.push(thread);
+                    started.await.ok();
+                }
+                Err(error) => {
+                    tracing::error!(%error, lane = number, "cannot open a lane");
+                    lanes.report(number, Some(Hindrance::DiskFailed));
+                    gap = FAILED_GAP;
+                }
+            }
+        }
+        tokio::time::sleep(gap).await;
     }
 }
 
@@ -208,17 +229,6 @@ pub fn check_readable(dir: &Path, blobs: &BTreeMap<String, Vec<u8>>, listed: Lev
 pub fn found(dir: &Path) -> Result<(), FoundingError> {
     let (mut store, recovered) = Store::open(Folder::lock(dir)?, retract_store::Options::default())?;
     retract_sync::found(&mut store, &recovered, ClusterId(u64::from_le_bytes(random())))
-}
-
-/// Waits a moment for a predecessor that is still on its way out.
-async fn lock(dir: &Path) -> Result<Folder, retract_store::Error> {
-    for _ in 0..40 {
-        match Folder::lock(dir) {
-            Err(retract_store::Error::Locked(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
-            result => return result,
-        }
-    }
-    Folder::lock(dir)
 }
 
 /// What a server with an empty folder would say about itself.
@@ -250,13 +260,4 @@ fn profile(config: &Config, http: &HttpServer, listener: Option<&Listener>) -> R
 fn client_address(asked: &str, bound: SocketAddr, link_address: &str) -> String {
     let named = if bound.ip().is_unspecified() { link_address } else { asked };
     format!("{}:{}", named.rsplit_once(':').map_or("localhost", |(host, _)| host), bound.port())
-}
-
-fn log_recovery(recovered: &Recovered) {
-    if recovered.torn_bytes > 0 {
-        tracing::info!(bytes = recovered.torn_bytes, "cut an unfinished write, never confirmed, from the log");
-    }
-    for damage in &recovered.damage {
-        tracing::warn!(damage, "found damage, which other replicas will mend");
-    }
 }

@@ -2,7 +2,8 @@
 //!
 //! Woken for every packet, a peer spends most of its time on waking, on small commits and on packets of its own. So
 //! while changes come thick and fast, the loop sleeps between ticks. In each it reads all that has arrived, commits it
-//! and writes all that follows from it. A quiet peer never sleeps on work, and nor does one that has no time left.
+//! and writes all that follows from it. A quiet peer never sleeps on work, and nor does one that has no time left,
+//! or one that a revert is passing through.
 //!
 //! A loop that has too little rest is under *strain*: its ticks grow, and news for clients is held for longer. Left to fill
 //! up, it would batch as much by falling behind, but every step of a save would then queue, and its workers would starve.
@@ -33,6 +34,7 @@ pub struct Rhythm(Mutex<State>);
 
 struct State {
     busy: bool,
+    is_hurried: bool,
     /// When the present window began, and the node's count of changes then.
     window: (Instant, u64),
     tick_began: Instant,
@@ -43,10 +45,18 @@ struct State {
     strain: f64,
 }
 
+impl State {
+    /// A revert waits for a tick on each machine before that can hurry. So ticks grow only when holding has not been enough.
+    fn extra_tick(&self) -> Duration {
+        MOST_EXTRA_TICK.mul_f64(self.strain.powi(3))
+    }
+}
+
 impl Rhythm {
     pub fn new(now: Instant) -> Self {
         Self(Mutex::new(State {
             busy: false,
+            is_hurried: false,
             window: (now, 0),
             tick_began: now,
             parked: now,
@@ -64,14 +74,19 @@ impl Rhythm {
             let rate = if state.busy { BUSY_RATE / 2.0 } else { BUSY_RATE };
             state.busy = (changes - before) as f64 >= rate * elapsed.as_secs_f64();
             state.window = (now, changes);
-            let excess = 1.0 - std::mem::take(&mut state.rested).div_duration_f64(elapsed) - WORK_SHARE;
+            let work_share = 1.0 - std::mem::take(&mut state.rested).div_duration_f64(elapsed);
+            let excess = work_share - WORK_SHARE;
             state.strain = (state.strain + STRAIN_RATE * excess * elapsed.as_secs_f64()).clamp(0.0, 1.0);
         }
         state.busy
     }
 
+    pub fn set_hurried(&self, is_hurried: bool) {
+        self.state().is_hurried = is_hurried;
+    }
+
     pub fn extra_tick(&self) -> Duration {
-        MOST_EXTRA_TICK.mul_f64(self.state().strain)
+        self.state().extra_tick()
     }
 
     /// How much longer than usual news for clients should be held.
@@ -80,16 +95,16 @@ impl Rhythm {
     }
 
     /// For the loop's thread, when it has nothing left to do. It sleeps deaf to its sockets, which spares their
-    /// senders the cost of waking it too.
+    /// senders the cost of waking it too. Unparking the thread ends the sleep.
     pub fn rest(&self) {
         let mut state = self.state();
         state.parked = Instant::now();
-        let tick = TICK + MOST_EXTRA_TICK.mul_f64(state.strain);
+        let tick = TICK + state.extra_tick();
         let left = (state.tick_began + tick).saturating_duration_since(state.parked);
-        let busy = state.busy;
+        let busy = state.busy && !state.is_hurried;
         drop(state);
         if busy && !left.is_zero() {
-            std::thread::sleep(left);
+            std::thread::park_timeout(left);
         }
     }
 

@@ -1,27 +1,31 @@
 //! What a running peer has around its service, and lends to it: links, disk, threads and tasks.
 
 use std::ops::Deref;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
+use std::panic::resume_unwind;
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use axum::http::Request;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use retract_service::live::Socket;
-use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Share, Task};
-use retract_sync::{Action, Node, PeerId};
-use tokio::sync::{Notify, oneshot};
+use retract_service::{Core, Failure, ForwardError, Host, Index, Repeat, Response, Share, Task};
+use retract_sync::{Action, Hindrance, Node, PeerId};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 
+use crate::access_log::AccessLog;
 use crate::clock::{Clock, random};
 use crate::disk::Disk;
+use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::net::api::payload;
 use crate::net::forward::Forwarder;
 use crate::net::links::{self, Links};
 use crate::net::socket;
 
-/// One for each core, within these. A single one would idle between jobs, and each job may hold a copy of a document.
+/// A lane has one for each core of its share, within these. A single one would idle between jobs, and each job may hold a copy of a document.
 const WORKERS: std::ops::RangeInclusive<usize> = 2..=4;
 
 /// Cheap to clone. The [`Core`]'s methods can be called on it.
@@ -35,7 +39,14 @@ pub struct Shared {
     pub disk: Disk,
     pub links: Links,
     pub forwarder: Forwarder,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
+    /// How many lanes share the processor and the memory.
+    pub cores: usize,
+    pub lanes: Weak<Lanes>,
+    /// A laptop has none, so that it keeps no words of a document which it has had to give up.
+    pub index: Option<Arc<dyn Index>>,
+    pub access_log: Arc<AccessLog>,
+    pub has_sign_in: bool,
 }
 
 impl Deref for Shell {
@@ -82,23 +93,50 @@ impl Host for Tokio {
     }
 
     fn off_loop(&self, share: Share, work: Box<dyn FnOnce() + Send>) -> Task {
-        match share {
-            Share::Equal => Box::pin(on_own_thread(0, work)),
-            Share::Half => Box::pin(on_own_thread(3, work)),
-            Share::Tenth => Box::pin(on_worker(work)),
-        }
+        static EQUAL: LazyLock<Runtime> = LazyLock::new(|| urgent_threads(0));
+        static HALF: LazyLock<Runtime> = LazyLock::new(|| urgent_threads(3));
+        Box::pin(finish(match share {
+            Share::Equal => EQUAL.spawn_blocking(work),
+            Share::Half => HALF.spawn_blocking(work),
+            Share::Tenth => tokio::task::spawn_blocking(work),
+        }))
     }
 
     fn workers(&self) -> usize {
-        std::thread::available_parallelism().map_or(0, usize::from).clamp(*WORKERS.start(), *WORKERS.end())
+        (std::thread::available_parallelism().map_or(0, usize::from) / self.0.cores)
+            .clamp(*WORKERS.start(), *WORKERS.end())
     }
 
     fn memory_bytes(&self) -> usize {
-        crate::allowance::memory_bytes()
+        crate::allowance::memory_bytes() / self.0.cores
+    }
+
+    fn has_lanes(&self) -> bool {
+        self.0.cores > 1
+    }
+
+    fn hindrance_of_lane(&self, lane: usize) -> Option<Hindrance> {
+        self.0.lanes.upgrade()?.hindrance(lane)
+    }
+
+    fn index(&self) -> Option<Arc<dyn Index>> {
+        self.0.index.clone()
+    }
+
+    fn warn(&self, message: &str) {
+        tracing::warn!("{message}");
     }
 
     fn random(&self) -> [u8; 16] {
         random()
+    }
+
+    fn log_access(&self, time_ms: u64, line: Vec<u8>) {
+        self.0.access_log.append(time_ms, line);
+    }
+
+    fn has_sign_in(&self) -> bool {
+        self.0.has_sign_in
     }
 
     fn forward(
@@ -131,20 +169,16 @@ impl Host for Tokio {
     }
 }
 
-/// At a priority that is `nicer` than the event loop's by less than a worker's, which cannot rise again.
-async fn on_own_thread<T: Send + 'static>(nicer: i32, work: impl FnOnce() -> T + Send + 'static) -> T {
-    let (done, result) = oneshot::channel();
-    let run = move || {
-        crate::peer::take_short_slices(nicer);
-        drop(done.send(catch_unwind(AssertUnwindSafe(work))));
-    };
-    std::thread::Builder::new().name("urgent".into()).spawn(run).expect("the system can start a thread");
-    result.await.expect("the thread always answers").unwrap_or_else(|panic| resume_unwind(panic))
+/// Only its blocking threads are used. They are `nicer` than the event loops by less than a worker, whose priority cannot rise again.
+fn urgent_threads(nicer: i32) -> Runtime {
+    let mut threads = Builder::new_current_thread();
+    threads.thread_name("urgent").on_thread_start(move || crate::priority::take_short_slices(nicer));
+    threads.build().expect("the system can start a runtime")
 }
 
-async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(result) => result,
+async fn finish(job: JoinHandle<()>) {
+    match job.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(()) => {}
         Err(Ok(panic)) => resume_unwind(panic),
         // Cancelled, so the runtime is stopping and is about to drop this task too.
         Err(Err(_)) => std::future::pending().await,

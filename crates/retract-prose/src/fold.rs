@@ -98,6 +98,28 @@ fn blank(text: &str, at: usize, folded: &str) -> (usize, Option<char>) {
     (len, seen)
 }
 
+/// How many of the first `most` bytes fold to themselves but for their case: ASCII without marks, with single spaces inside.
+/// Most of a contract is such, and is copied many times faster than it is folded character by character.
+fn ordinary_len(bytes: &[u8], most: usize) -> usize {
+    const BLOCK: usize = 16;
+    // Without branches, so that a block is tested at once.
+    let is_ordinary = |(&byte, &next): (&u8, &u8)| {
+        let is_mark = (byte == b'\\') | (byte == b'*') | (byte == b'_') | (byte == b'`');
+        let is_shown = |byte: u8| byte.wrapping_sub(b'!') <= b'~' - b'!';
+        is_shown(byte) & !is_mark & next.is_ascii() | (byte == b' ') & is_shown(next)
+    };
+    if !bytes.first().is_some_and(u8::is_ascii_graphic) {
+        return 0;
+    }
+    let (own, next) = (&bytes[..most], &bytes[1..]);
+    let blocks = own.as_chunks::<BLOCK>().0.iter().zip(next.as_chunks::<BLOCK>().0);
+    let are_all = |(own, next): &(&[u8; BLOCK], &[u8; BLOCK])| {
+        own.iter().zip(*next).fold(true, |all, pair| all & is_ordinary(pair))
+    };
+    let len = BLOCK * blocks.take_while(are_all).count();
+    len + own[len..].iter().zip(&next[len..]).take_while(|&pair| is_ordinary(pair)).count()
+}
+
 /// Lower-case words without accents, for finding a title from what someone types.
 pub fn title_key(title: &str) -> String {
     if title.is_ascii() {
@@ -125,10 +147,28 @@ impl Folded {
 
     /// Also drops the `hidden` parts, which are in order and begin with a mark.
     pub fn with(original: &str, caseless: bool, hidden: &[Range<usize>]) -> Self {
+        Self::copying(original, caseless, hidden, ordinary_len)
+    }
+
+    fn copying(
+        original: &str,
+        caseless: bool,
+        hidden: &[Range<usize>],
+        ordinary_len: impl Fn(&[u8], usize) -> usize,
+    ) -> Self {
         let mut folded = Self { text: String::with_capacity(original.len()), pieces: Pieces::default() };
         let (mut at, mut hidden) = (0, hidden.iter().peekable());
         while let Some(c) = original[at..].chars().next() {
             let start = folded.text.len();
+            let end = hidden.peek().map(|part| part.start).filter(|&end| end >= at).unwrap_or(original.len());
+            if let len @ 1.. = ordinary_len(&original.as_bytes()[at..], end - at) {
+                folded.text += &original[at..at + len];
+                if caseless {
+                    folded.text[start..].make_ascii_lowercase();
+                }
+                at += len;
+                continue;
+            }
             let part = hidden.next_if(|part| part.start == at);
             let len = part.map_or_else(|| folded.push(original, at, c, caseless), ExactSizeIterator::len);
             let added = &folded.text[start..];
@@ -184,5 +224,24 @@ impl Folded {
     pub fn folded_offset(&self, original: usize) -> usize {
         let (last, _) = self.pieces.around(|piece| piece.original.start < original);
         last.own.end + original.saturating_sub(last.original.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copying_what_is_ordinary_gives_what_folding_each_character_does() {
+        let bits = "The Fee is due within thirty days of it|a| | |  |\n|\n\n|\r\n|\t|>|-|*|**|_|`|\\|[|](x y)|<b>|</b>|\u{301}|é|“|\u{ad}|日|\u{a0}|\u{7f}|\u{b}|7";
+        let bits = Vec::from_iter(bits.split('|'));
+        for seed in 0..5_000 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let text = String::from_iter((0..rng.usize(..20)).map(|_| bits[rng.usize(..bits.len())]));
+            let (hidden, caseless) = (crate::links::marks_in(&text, &(0..text.len())), rng.bool());
+            let all = |it: Folded| (Vec::from_iter((0..=it.text.len()).map(|at| (it.start(at), it.end(at)))), it.text);
+            let slow = Folded::copying(&text, caseless, &hidden, |_, _| 0);
+            assert_eq!(all(Folded::with(&text, caseless, &hidden)), all(slow), "seed {seed}: {text:?}");
+        }
     }
 }

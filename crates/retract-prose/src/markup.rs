@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use memchr::memmem;
 use rustc_hash::FxHashSet;
 
 use crate::fold::mark_len;
 use crate::links::{Link, links_near, tag_pairs_near};
-use crate::outline::lines;
+use crate::outline::{front_matter, lines};
 use crate::words::is_letter;
 
 /// In bytes. Marks that are further apart are not taken for a pair.
@@ -35,14 +36,33 @@ pub(crate) enum Kind {
 
 /// The pairs that may reach into a part of a text, outer ones first.
 pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
+    let Range { start, end } = reach_of(text, part);
+    // Only a link or a tag reaches over a blank line.
+    let above = memmem::rfind(&text.as_bytes()[start..part.start], b"\n\n").map_or(start, |by| start + by + 1);
+    let below = memmem::find(&text.as_bytes()[part.end..end], b"\n\n").map_or(end, |by| part.end + by + 1);
+    pairs_in(text, part, above..below, verbatim_near)
+}
+
+fn reach_of(text: &str, part: &Range<usize>) -> Range<usize> {
+    text.floor_char_boundary(part.start.saturating_sub(REACH))..text.floor_char_boundary(part.end + REACH)
+}
+
+fn pairs_in(
+    text: &str,
+    part: &Range<usize>,
+    near: Range<usize>,
+    verbatim: impl Fn(&str, Range<usize>) -> Vec<Range<usize>>,
+) -> Vec<Pair> {
     let pair = |kind| move |Link { opening, closing }| Pair { opening, closing, kind };
     let links = links_near(text, part).into_iter().map(pair(Kind::Link));
     let mut pairs = Vec::from_iter(links.chain(tag_pairs_near(text, part).into_iter().map(pair(Kind::Tag))));
-    let near = text.floor_char_boundary(part.start.saturating_sub(REACH))..text.floor_char_boundary(part.end + REACH);
+    pairs.retain(|link| link.opening.start <= near.end && near.start <= link.closing.end);
     if pairs.is_empty() && !text[near.clone()].contains(SIGNS) {
         return pairs;
     }
-    let (verbatim, mut open, mut last) = (verbatim(&text[..near.end]), Vec::<Range<usize>>::new(), near.start);
+    let first = pairs.iter().map(|link| link.opening.start).fold(near.start, usize::min);
+    let verbatim = verbatim(&text[..reach_of(text, part).end], first..near.end);
+    let (mut open, mut last) = (Vec::<Range<usize>>::new(), near.start);
     pairs.retain(|link| !is_inside(&verbatim, link.opening.start));
     for (at, _) in text[near.clone()].match_indices(SIGNS).map(|(by, mark)| (near.start + by, mark)) {
         let mark = at..at + mark_len(text, at).max(strike_len(text, at));
@@ -185,9 +205,28 @@ pub(crate) fn is_inside(parts: &[Range<usize>], at: usize) -> bool {
 }
 
 /// What a machine may read, in order: fenced code, the inside of code spans, tags, braces and addresses.
-pub(crate) fn verbatim(text: &str) -> Vec<Range<usize>> {
+/// It has at least those that reach into `near`.
+pub(crate) fn verbatim_near(text: &str, near: Range<usize>) -> Vec<Range<usize>> {
+    let from = fresh_start(text, near.clone());
+    let parts = verbatim_before(&text[from..], near.end - from).into_iter();
+    parts.map(|part| from + part.start..from + part.end).collect()
+}
+
+/// The start of a line above a stretch, from which the lines of a text read as they do from its top.
+fn fresh_start(text: &str, Range { start: at, end }: Range<usize>) -> usize {
+    let bytes = text.as_bytes();
+    let is_plain = |&start: &usize| !text[start..].trim_start().starts_with(['-', '+', '=', '\u{feff}']);
+    let from = memchr::memrchr_iter(b'\n', &bytes[..at]).skip(1).map(|end| end + 1).find(is_plain).unwrap_or(0);
+    let is_in_comment =
+        memmem::find_iter(&bytes[..from], "<!--").last().is_some_and(|at| !text[at..from].contains("-->"));
+    let has_fence =
+        [b"```", b"~~~"].into_iter().any(|fence| memmem::find(&bytes[..bytes.len().min(end + REACH)], fence).is_some());
+    if has_fence || is_in_comment || from < front_matter(text) { 0 } else { from }
+}
+
+fn verbatim_before(text: &str, end: usize) -> Vec<Range<usize>> {
     let mut parts = Vec::new();
-    for line in lines(text) {
+    for line in lines(text).take_while(|line| line.bytes.start <= end) {
         if line.fenced {
             parts.push(line.bytes);
             continue;
@@ -237,4 +276,31 @@ fn verbatim_at(line: &str, at: usize, from: usize) -> (Option<Range<usize>>, usi
         _ => None,
     };
     (part.clone(), part.map_or(at, |part| part.end).max(at + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reading_only_the_lines_near_a_place_finds_the_pairs_that_reading_from_the_top_does() {
+        let bits = "fee|a b c| | |\n|\n|\n\n|\n\n|\r\n\r\n|*|**|_|`|~~|[|](u_v_)|<b>|</b>|{|}|\n---\n|\n===\n|# |- |k: v|a@b_c_|\\";
+        let (usual, mut found) = (Vec::from_iter(bits.split('|')), 0);
+        for seed in 0..4_000 {
+            let (mut rng, mut bits) = (fastrand::Rng::with_seed(seed), usual.clone());
+            bits.extend([&[][..], &["<!--", "-->"], &["\n```\n"]][seed as usize % 3]);
+            let head = ["", "---\nk: *v*\n\nl: `_w_`\nm: {_x_}\n---\n"][usize::from(rng.u8(..8) == 0)];
+            let text = head.to_owned() + &String::from_iter((0..60).map(|_| bits[rng.usize(..bits.len())]));
+            let start = rng.usize(..text.len());
+            let part = start..text.len().min(start + rng.usize(..8));
+            let touching = |pairs: Vec<Pair>| {
+                let all = pairs.into_iter().filter(|it| it.opening.start <= part.end && part.start <= it.closing.end);
+                Vec::from_iter(all.map(|it| (it.opening, it.closing)))
+            };
+            let slow = touching(pairs_in(&text, &part, 0..text.len(), |text, _| verbatim_before(text, text.len())));
+            found += slow.len();
+            assert_eq!(touching(pairs_near(&text, &part)), slow, "seed {seed}: {part:?} of {text:?}");
+        }
+        assert!(found > 300, "{found}");
+    }
 }

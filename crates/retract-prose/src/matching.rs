@@ -6,9 +6,8 @@ use unicode_normalization::char::is_combining_mark;
 
 use crate::fold::{Folded, as_shown, shows_signs};
 use crate::links::marks_in;
-use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
+use crate::words::{VALUE_CONTEXT, is_chinese_numeral, is_letter, is_line_end, joins, may_be_in_number};
 
-const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬億亿";
 /// The bytes on each side of a place that hold all that decides whether a match may end there.
 pub(crate) const EDGE_REACH: usize = 16 * VALUE_CONTEXT;
 
@@ -131,14 +130,11 @@ impl<'a> Haystack<'a> {
         let jamo = |c: char| ('\u{1100}'..='\u{11ff}').contains(&c);
         match after[..] {
             _ if is_combining_mark(right) || self.folded.start(at) < self.folded.end(at) => false,
-            _ if CHINESE_NUMERALS.contains(left) && CHINESE_NUMERALS.contains(right) => false,
-            // A time, a date, a fraction or a Swiss sum is one number.
-            [':' | '/' | '\'', next, ..] if left.is_numeric() && next.is_numeric() => false,
-            _ if matches!(before[..], [.., digit, ':' | '/' | '\''] if digit.is_numeric()) && right.is_numeric() => {
-                false
-            }
-            _ if is_between_groups(&before, &after) => false,
-            // So is a name such as `buyer_name` one word.
+            // Figures are also found without a Chinese scale word.
+            _ if is_chinese_numeral(left) && right.is_ascii_digit() => true,
+            _ if is_chinese_numeral(right) && left.is_ascii_digit() => true,
+            _ if may_be_in_number(&before, &after) => false,
+            // A name such as `buyer_name` is one word.
             ['_', next, ..] if is_letter(left) && is_letter(next) => false,
             _ if matches!(before[..], [.., last, '_'] if is_letter(last)) && is_letter(right) => false,
             // Korean joins particles to the end of a word.
@@ -173,19 +169,6 @@ fn merged(
         other.next_if(|it| it.start == place.start || it.end <= place.end);
         Some(place)
     })
-}
-
-/// Whether a place is beside a space that groups the digits of one number, as in `1 500`.
-fn is_between_groups(before: &[char], after: &[char]) -> bool {
-    let (left, right) = match (before, after) {
-        ([left @ .., ' '], right) | (left, [' ', right @ ..]) => (left, right),
-        _ => return false,
-    };
-    let is_digit = |c: &&char| c.is_ascii_digit();
-    let digits = left.iter().rev().take_while(is_digit).count();
-    // `14.2 100 units` is a clause's number and its text.
-    let stands_alone = !left[..left.len() - digits].ends_with(&['.']);
-    (1..=3).contains(&digits) && stands_alone && right.iter().take_while(is_digit).count() == 3
 }
 
 /// The marks and blank space on one side of a quote's words. It is read once, however many places match.

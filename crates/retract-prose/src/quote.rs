@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::fold::shows_signs;
 use crate::markup::{Rows, lone_marks};
 use crate::matching::Haystack;
-use crate::search::similar;
+use crate::search::{apart, similar};
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Difference, Excerpt, Span, replace_match};
 
@@ -43,15 +43,34 @@ pub enum QuoteError {
 /// Whatever looks the same to a reader matches, whatever its emphasis, wrapping or Unicode form. A part of a word or number does not, so "30 days" is
 /// stale once the text says "130 days".
 pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span, QuoteError> {
+    Ok(find_places(text, quote, within, Wanted::One)?.remove(0))
+}
+
+/// How many places a quote may mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    One,
+    /// Of two that overlap, only the first counts. No more than so many are given.
+    All(usize),
+}
+
+/// As [`find_quote`], for at least one place, in the text's order.
+pub(crate) fn find_places(
+    text: &str,
+    quote: &str,
+    within: Option<&Span>,
+    wanted: Wanted,
+) -> Result<Vec<Span>, QuoteError> {
+    let find_in = |scope, named: &_| find_in(text, quote, scope, named, wanted);
     if quote.is_empty() {
         return Err(QuoteError::Empty);
     }
     let Some(clause) = within.map(|span| &span.bytes) else {
-        return find_in(text, quote, 0..text.len(), &(0..text.len()));
+        return find_in(0..text.len(), &(0..text.len()));
     };
-    match find_in(text, quote, clause.clone(), clause) {
+    match find_in(clause.clone(), clause) {
         // The words around a match, as a search or a refusal gives them, can reach past its clause.
-        Err(missing @ QuoteError::NoMatch { .. }) => match find_in(text, quote, 0..text.len(), clause) {
+        Err(missing @ QuoteError::NoMatch { .. }) => match find_in(0..text.len(), clause) {
             Err(QuoteError::NoMatch { .. }) => Err(missing),
             found => found,
         },
@@ -59,8 +78,14 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
     }
 }
 
-/// The one place in `scope` that has words in `named`.
-fn find_in(text: &str, quote: &str, scope: Range<usize>, named: &Range<usize>) -> Result<Span, QuoteError> {
+/// The places in `scope` that have words in `named`.
+fn find_in(
+    text: &str,
+    quote: &str,
+    scope: Range<usize>,
+    named: &Range<usize>,
+    wanted: Wanted,
+) -> Result<Vec<Span>, QuoteError> {
     let is_named =
         |place: &Range<usize>| scope.start + place.start < named.end && named.start < scope.start + place.end;
     let part = &text[scope.clone()];
@@ -69,20 +94,20 @@ fn find_in(text: &str, quote: &str, scope: Range<usize>, named: &Range<usize>) -
     let has_lone_marks = |place: &Range<usize>| {
         lone.iter().all(|rows| rows.has_one_in(place)) || shows_signs(&part[place.clone()], quote)
     };
-    let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks).filter(is_named));
+    let (mut count, mut places) = first_few(haystack.find(quote).filter(has_lone_marks).filter(is_named), wanted);
     if count == 0 {
-        (count, places) = first_few(haystack.find_literally(quote).filter(is_named));
+        (count, places) = first_few(haystack.find_literally(quote).filter(is_named), wanted);
     }
     let in_text = |place: Range<usize>| scope.start + place.start..scope.start + place.end;
-    let mut places = places.into_iter().map(in_text);
+    let places = places.into_iter().map(in_text);
     let mut ruler = Ruler::new(text);
-    if count > 1 {
+    if count > 1 && wanted == Wanted::One {
         let shown = |place: &Range<usize>| telling_context(text, &haystack, place, &scope);
         let candidates = places.map(|place| ruler.excerpt(place.clone(), shown(&place))).collect();
         return Err(QuoteError::Ambiguous { count, candidates });
     }
-    if let Some(place) = places.next() {
-        return Ok(ruler.span(place));
+    if count > 0 {
+        return Ok(places.map(|place| ruler.span(place)).collect());
     }
     drop(haystack);
     if scope != *named {
@@ -105,7 +130,11 @@ pub fn replace_quote(
 }
 
 /// How many places there are, and the first few.
-fn first_few(mut places: impl Iterator<Item = Range<usize>>) -> (usize, Vec<Range<usize>>) {
+fn first_few(mut places: impl Iterator<Item = Range<usize>>, wanted: Wanted) -> (usize, Vec<Range<usize>>) {
+    if let Wanted::All(most) = wanted {
+        let all = Vec::from_iter(apart(places).take(most));
+        return (all.len(), all);
+    }
     let first: Vec<_> = places.by_ref().take(MOST_CANDIDATES).collect();
     (first.len() + places.count(), first)
 }

@@ -36,7 +36,7 @@ pub fn search(text: &str, phrase: &str, limit: usize) -> Matches {
 }
 
 /// Without the places that overlap an earlier one.
-fn apart(places: impl Iterator<Item = Range<usize>>) -> impl Iterator<Item = Range<usize>> {
+pub(crate) fn apart(places: impl Iterator<Item = Range<usize>>) -> impl Iterator<Item = Range<usize>> {
     let mut free = 0;
     places.filter(move |place| {
         let fits = place.start >= free;

@@ -30,6 +30,11 @@ pub fn without_numbers(text: &str) -> String {
     text.split_inclusive(|c: char| !c.is_alphanumeric()).map(mask).collect()
 }
 
+/// A text without the number or label that any of its lines begins with, such as `2.1`, `(b)` or `Section 2`.
+pub fn without_labels(text: &str) -> String {
+    crate::outline::lines(text).flat_map(|line| [line.marker.map_or(line.text, |it| it.rest), "\n"]).collect()
+}
+
 #[test]
 fn only_going_back_in_the_edits_own_place_undoes_it() {
     let (before, after) = ("Pay in 30 days.\nNotice is 30 days.\n", "Pay in 60 days.\nNotice is 30 days.\n");

@@ -9,6 +9,9 @@ use unicode_general_category::{GeneralCategory, get_general_category};
 pub const VALUE_CONTEXT: usize = 10;
 
 const SCALES: [&str; 5] = ["hundred", "thousand", "million", "billion", "trillion"];
+/// With the forms that sums are written in, so that no stroke can be added.
+const CHINESE_DIGITS: &str = "〇零一二三四五六七八九两兩壹贰貳叁參肆伍陆陸柒捌玖";
+const CHINESE_SCALES: &str = "十百千万萬億亿兆拾佰仟";
 
 /// Whether `c` is a letter, a digit or a combining mark, in any script.
 #[inline]
@@ -17,7 +20,7 @@ pub fn is_letter(c: char) -> bool {
 }
 
 /// The values of a text, in order. A value is a word or hyphenated compound, or a number with its separators, sign,
-/// currency, percent sign and scale word. In scripts without spaces, each character is one.
+/// currency, percent sign and scale word. In scripts without spaces, each character is one, but for those of a number.
 ///
 /// ```
 /// let text: Vec<char> = "Buyer’s non-exclusive fee, $2 million.".chars().collect();
@@ -46,6 +49,11 @@ pub fn joins(before: &[char], after: &[char]) -> bool {
     window[..before.len()].copy_from_slice(before);
     window[before.len()..len].copy_from_slice(after);
     joined_at(&window[..len], before.len())
+}
+
+/// The same, or a reader may take it so: `500 000` can be one number or two. For whatever must never end inside a value.
+pub fn may_join(before: &[char], after: &[char]) -> bool {
+    joins(before, after) || may_be_in_number(before, after)
 }
 
 /// Where the value, or else the single character, that starts at `start` ends.
@@ -80,6 +88,12 @@ fn ties(chars: &[char], at: usize) -> (bool, bool) {
     let leads =
         |by: isize| digit(by + 1) || matches!(near(by + 1), '-' | '.' | '\u{2212}') && digit(by + 2) && !digit(by - 1);
     match near(0) {
+        _ if ties_number(chars, at) => both(true),
+        numeral if is_chinese_numeral(numeral) => {
+            // Figures take these as scale words, as in `1億5000万`.
+            let side = |by| is_chinese_numeral(near(by)) || digit(by) && CHINESE_SCALES.contains(numeral);
+            (side(-1), side(1))
+        }
         '\'' | '’' | '\u{ad}' | '\u{200c}' | '\u{200d}' => both(in_word()),
         '-' | '\u{2010}' | '\u{2011}' if in_word() => both(true),
         '-' | '+' | '\u{2212}' => {
@@ -100,6 +114,32 @@ fn ties(chars: &[char], at: usize) -> (bool, bool) {
         }
         _ => both(false),
     }
+}
+
+/// Whether the sign at `at` is within a time, a date, a fraction or a Swiss sum: `10:30`, `1/2`, `12'500`.
+fn ties_number(chars: &[char], at: usize) -> bool {
+    let is_digit = |at: usize| chars.get(at).is_some_and(|c| c.is_numeric());
+    matches!(chars[at], ':' | '/' | '\'') && is_digit(at.wrapping_sub(1)) && is_digit(at + 1)
+}
+
+/// Whether a place is beside such a sign, or beside a plain space that may group digits, as in `1 500`.
+pub(crate) fn may_be_in_number(before: &[char], after: &[char]) -> bool {
+    let (left, right) = match (before, after) {
+        ([left @ .., ' '], right) | (left, [' ', right @ ..]) => (left, right),
+        ([.., a, b], [c, ..]) if ties_number(&[*a, *b, *c], 1) => return true,
+        ([.., a], [b, c, ..]) => return ties_number(&[*a, *b, *c], 1),
+        _ => return false,
+    };
+    let is_digit = |c: &&char| c.is_ascii_digit();
+    let digits = left.iter().rev().take_while(is_digit).count();
+    // `14.2 100 units` is a clause's number and its text.
+    let stands_alone = !left[..left.len() - digits].ends_with(&['.']);
+    (1..=3).contains(&digits) && stands_alone && right.iter().take_while(is_digit).count() == 3
+}
+
+#[inline]
+pub(crate) fn is_chinese_numeral(c: char) -> bool {
+    c >= '〇' && (CHINESE_DIGITS.contains(c) || CHINESE_SCALES.contains(c))
 }
 
 fn starts_with_scale(chars: &[char]) -> bool {

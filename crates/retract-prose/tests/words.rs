@@ -21,6 +21,8 @@ fn a_value_is_a_word_or_a_number_with_all_that_belongs_to_it() {
         ("100€, 5 ₹ or € 20; US$7 -£4 $.50", "100€|5 ₹|or|€ 20|US$7|-£4|$.50"),
         ("2 millionaires pay 5%-10% for 10-20 days", "2|millionaires|pay|5%|10%|for|10-20|days"),
         ("1\u{a0}000 but 1 000, $ and %", "1\u{a0}000|but|1|000|and"),
+        ("by 10:30 on 1/2/27 and/or at 5: 6", "by|10:30|on|1/2/27|and|or|at|5|6"),
+        ("期間は三十五日、1億5000万円、壹佰元", "期|間|は|三十五|日|1億5000万|円|壹佰|元"),
         ("支払は30日 cafe\u{301} हिन्दी _x_", "支|払|は|30|日|cafe\u{301}|हिन्दी|x"),
     ] {
         let text = chars(text);
@@ -30,8 +32,10 @@ fn a_value_is_a_word_or_a_number_with_all_that_belongs_to_it() {
 
 #[test]
 fn a_place_is_joined_exactly_where_a_value_spans_it() {
-    let pieces =
-        ["1", "000", "a", "US", " ", " ", "\u{a0}", "-", ".", ",", "$", "€", "%", "’", "trillion", "日", "\u{301}"];
+    let pieces = [
+        "1", "000", "a", "US", " ", " ", "\u{a0}", "-", ".", ",", "$", "€", "%", "’", "trillion", "日", "\u{301}", ":",
+        "/", "二", "万",
+    ];
     let mut random = fastrand::Rng::with_seed(1);
     for _ in 0..5_000 {
         let text: Vec<char> = (0..12).flat_map(|_| pieces[random.usize(..pieces.len())].chars()).collect();

@@ -1,13 +1,4 @@
-//! Makes a key have one effect, on whichever peers its request is tried.
-//!
-//! | Path | Request | How |
-//! | --- | --- | --- |
-//! | Fixed | An edit that is placed at its `base`, in its `run`; a create | Every peer builds the same change. |
-//! | Copied | A revert, an undo or a settlement | Each peer writes its own change at once, and the copies count as one. |
-//! | Agreed | Any other write with a key | The change is only planned here, and the holders choose one plan. |
-//! | Alone | The same, with `alone` | The plan is written at once, on the caller's word. |
-//!
-//! The opening of a run is none of these, since a spare one is empty.
+//! The writes that the holders agree on, and the guard of a copied write that selects. See [`super::once`].
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -19,7 +10,7 @@ use retract_text::{Change, ChangeId, Document, Heard, Key, RunId, Written};
 use super::cluster::peer_names;
 use super::failure::{Failure, Result};
 use super::handle::{Handle, written};
-use super::lane::{Lane, Permit};
+use super::line::{Line, Permit};
 use super::taken_back;
 
 /// However short a request's wait for saving is, the holders get this long to answer.
@@ -41,16 +32,16 @@ pub enum Made {
 
 /// Lines of writes that must each see the one before, although that is only a plan for a while.
 #[derive(Default)]
-pub struct Lines(Mutex<BTreeMap<(DocId, String), Weak<Lane>>>);
+pub struct Lines(Mutex<BTreeMap<(DocId, String), Weak<Line>>>);
 
 impl Lines {
-    fn join(&self, doc: DocId, name: &str) -> Arc<Lane> {
+    fn join(&self, doc: DocId, name: &str) -> Arc<Line> {
         let mut lines = self.0.lock().expect("no holder of the lock panics");
-        lines.retain(|_, lane| lane.strong_count() > 0);
+        lines.retain(|_, line| line.strong_count() > 0);
         let known = lines.entry((doc, name.to_owned())).or_default();
-        let lane = known.upgrade().unwrap_or_default();
-        *known = Arc::downgrade(&lane);
-        lane
+        let line = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&line);
+        line
     }
 }
 
@@ -58,46 +49,6 @@ impl Handle {
     /// Waits for the earlier writes in one of the document's lines: an author's edits, or with no name the shares.
     pub async fn line_up(&self, name: &str) -> Permit {
         self.api.lines.join(self.doc, name).enter().await
-    }
-
-    /// The change of an earlier try, also of one that has left only its plan here.
-    pub async fn earlier_try(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
-        match (self.first_copy(key).await?, key) {
-            (None, Some(key)) if self.api.core.peek(|node| node.has_plan(self.doc, key)) => {
-                Box::pin(self.conclude(Made::Planned(key, Vec::new()), wait)).await.map(Some)
-            }
-            (first, _) => Ok(first),
-        }
-    }
-
-    /// The same for a write whose copies count as one. Only release e710879b can have left a plan for it.
-    pub async fn earlier_copy(&self, key: Option<Key>, wait: u64) -> Result<Option<ChangeId>> {
-        let mut alone = self.clone();
-        alone.sender = Sender::Client(Try::Alone);
-        let mut any = alone.earlier_try(key, wait).await?;
-        if any.is_none()
-            && key.is_some()
-            && matches!(self.sender, Sender::Client(Try::Again) | Sender::Relay(Try::Again))
-        {
-            let asking_ms = self.api.core.peek(Node::time_to_answer_ms);
-            self.request(Need::CaughtUp { doc: self.doc }, asking_ms).await.ok();
-            any = self.first_copy(key).await?;
-        }
-        let Some(any) = any else { return Ok(None) };
-        self.copy_for_receipt(any).await.map(Some)
-    }
-
-    async fn copy_for_receipt(&self, any: ChangeId) -> Result<ChangeId> {
-        // Release e710879b made a restore as an edit.
-        let leader = |it: &mut Document| it.copy_for_receipt(any.run).filter(|_| it.is_step(any.run) || any.seq == 0);
-        self.read(|it| Ok(leader(it).unwrap_or(any))).await
-    }
-
-    /// Waits until a copied write is saved. Gives the copy that its receipt names, which a try that raced it may have made.
-    pub async fn saved_copy(&self, own: ChangeId, wait: u64) -> Result<(ChangeId, bool)> {
-        let saved = self.saved(own, wait).await?;
-        let leader = self.copy_for_receipt(own).await?;
-        Ok(if leader != own && saved && self.saved(leader, wait).await? { (leader, true) } else { (own, saved) })
     }
 
     /// Comes before a copied write that selects by what this peer holds, so that its copies may differ. The holders have

@@ -5,6 +5,7 @@ use retract_text::{ChangeId, Document, Key, RunId, Signature, Written};
 use super::extract::{page_size, parse_run, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::once::Keyed;
 
 /// The change, and whether it is saved.
 pub type Recorded = (ChangeId, bool);
@@ -17,22 +18,16 @@ impl Handle {
         prepare: impl Future<Output = Result<T>>,
         write: impl FnOnce(&mut Document, T, &Signature) -> Result<Written, retract_text::Error>,
     ) -> Result<Recorded> {
-        self.caller.require_writer()?;
         let wait = wait_ms(wait);
-        let change = match self.earlier_try(key, wait).await? {
-            Some(first) => first,
-            None => match prepare.await {
-                Ok(prepared) => {
-                    let made = self.with(|node, now| {
-                        let signature = node.sign(now, &self.caller.writer(), "");
-                        self.make(node, now, key, |document| write(document, prepared, &signature))
-                    });
-                    self.conclude(made.await?, wait).await?
-                }
-                // The first try may have arrived meanwhile, and be the reason.
-                Err(refusal) => self.first_copy(key).await?.ok_or(refusal)?,
-            },
+        let record = async {
+            let prepared = prepare.await?;
+            let made = self.with(|node, now| {
+                let signature = node.sign(now, &self.caller.writer(), "");
+                self.make(node, now, key, |document| write(document, prepared, &signature))
+            });
+            self.conclude(made.await?, wait).await
         };
+        let change = self.once(Keyed::Agreed(key), wait, record).await?.change();
         Ok((change, self.saved(change, wait).await?))
     }
 

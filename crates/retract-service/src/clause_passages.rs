@@ -236,4 +236,6 @@ impl Half {
 }
 
 #[cfg(test)]
+mod cases;
+#[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use retract_sync::{
 
 use super::extract::{Body, Caller, Name, Reply, parse_doc, wait_ms};
 use super::failure::{Failure, Result};
-use super::handle::{Handle, check_access, written};
+use super::handle::{Handle, written};
 use super::{Api, views};
 
 /// How long a question to the whole cluster waits for a silent peer.
@@ -19,7 +19,7 @@ const SURVEY_WAIT_MS: u64 = 2_000;
 const SURVEY_COST_PER_PEER: Duration = Duration::from_micros(200);
 const MAX_AT_RISK: usize = 100;
 
-pub(super) async fn me(api: Api, Caller(claims): Caller) -> Result<Reply<Me>> {
+pub(super) async fn me(api: Api, Caller(claims, ..): Caller) -> Result<Reply<Me>> {
     let (profile, cut_off) = api.core.peek(|node| (node.profile().clone(), node.is_cut_off()));
     Reply::ok(Me {
         author: claims.author.clone(),
@@ -28,6 +28,10 @@ pub(super) async fn me(api: Api, Caller(claims): Caller) -> Result<Reply<Me>> {
         expires_ms: Some(claims.expires_ms),
         read_only: claims.read_only,
         docs: claims.docs.clone(),
+        matter: claims.matter.map(|matter| matter.to_string()),
+        groups: api.core.peek(|node| node.register().groups(&claims.principal()).map(String::from).collect()),
+        works_for: claims.works_for.clone(),
+        signed_in: claims.source == Some(crate::access::Source::SignIn),
         peer: profile.name,
         machine: profile.machine,
         cut_off,
@@ -46,8 +50,13 @@ pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<S
     }
 }
 
+/// The lanes of a process share its name, which comes once.
 pub(super) fn peer_names(api: &Api, peers: &[PeerId]) -> Vec<String> {
-    api.core.peek(|node| peers.iter().filter_map(|&peer| Some(node.member(peer)?.profile.name.clone())).collect())
+    api.core.peek(|node| {
+        let (profiles, mut seen) =
+            (peers.iter().filter_map(|&peer| Some(&node.member(peer)?.profile)), BTreeSet::new());
+        profiles.filter(|it| seen.insert((&it.machine, &it.name))).map(|it| it.name.clone()).collect()
+    })
 }
 
 pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStatus>> {
@@ -65,7 +74,7 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
             refused: refused.iter().filter(|(laptop, _)| *laptop == it.id()).count() as u64,
             ..peer_status(it, by_peer.get(&it.id()).copied(), doubt_of(it.id()))
         };
-        (node.members().map(describe).collect(), at_risk(node, &caller, &by_peer))
+        (by_process(node, describe), at_risk(node, &caller, &by_peer))
     });
     peers.sort_by(|a: &PeerStatus, b| (&a.machine, &a.peer).cmp(&(&b.machine, &b.peer)));
     let servers = || peers.iter().filter(|peer| !peer.laptop);
@@ -74,7 +83,8 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     let uncounted = absent.collect::<BTreeSet<_>>().len() > 1 || !doubts.is_empty();
     // A document that only guests hold, or whose first home has yet to say what it lacks, may be counted by none of them.
     let seen_short = statuses.iter().map(|status| status.seen_short).max().unwrap_or(0);
-    let fullest = servers().map(|peer| peer.documents).max().unwrap_or(0);
+    let is_server = |it: &&Status| api.core.peek(|node| node.member(it.peer).is_some_and(|it| !it.is_laptop()));
+    let fullest = statuses.iter().filter(is_server).map(|status| status.documents).max().unwrap_or(0);
     let documents = fullest.max(statuses.iter().map(|status| status.first_home_of).sum());
     // Two homes that each lack the other's changes both count the document.
     let short_of_copies = seen_short.max(documents.min(peers.iter().map(|peer| peer.short_of_copies).sum()));
@@ -95,6 +105,37 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     })
 }
 
+/// One entry for each process: its first lane's, with the figures and troubles of all.
+fn by_process(node: &Node, describe: impl Fn(&Member) -> PeerStatus) -> Vec<PeerStatus> {
+    let (firsts, others): (Vec<_>, Vec<_>) = node.members().partition(|it| it.profile.lane() == 0);
+    let mut places = HashMap::<_, _>::from_iter(firsts.iter().enumerate().map(|(at, it)| (it.profile.process(), at)));
+    let mut all = Vec::from_iter(firsts.into_iter().map(&describe));
+    for lane in others {
+        let at = *places.entry(lane.profile.process()).or_insert(all.len());
+        match all.get_mut(at) {
+            Some(process) => add_lane(process, describe(lane)),
+            None => all.push(describe(lane)),
+        }
+    }
+    all
+}
+
+fn add_lane(process: &mut PeerStatus, lane: PeerStatus) {
+    process.cores += 1;
+    process.up &= lane.up;
+    process.documents += lane.documents;
+    process.unsaved += lane.unsaved;
+    process.short_of_copies += lane.short_of_copies;
+    process.lag_ms = process.lag_ms.max(lane.lag_ms);
+    process.behind += lane.behind;
+    process.damaged += lane.damaged;
+    process.unreadable += lane.unreadable;
+    process.undecided += lane.undecided;
+    process.disk_failure = process.disk_failure.take().or(lane.disk_failure);
+    process.doubt = process.doubt.or(lane.doubt);
+    process.sick = process.sick.or(lane.sick);
+}
+
 fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -> PeerStatus {
     let profile = member.profile.clone();
     let figure = |of: fn(&Status) -> u64| status.map_or(0, of);
@@ -104,6 +145,8 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
         machine: profile.machine,
         office: profile.office,
         url: profile.url,
+        cores: 1,
+        usable_cores: member.usable_cores() as u32,
         up: status.is_some(),
         draining: member.state == MemberState::Draining,
         laptop: member.is_laptop(),
@@ -151,7 +194,7 @@ fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) ->
         let in_reach = node.placement(doc).iter().filter(|it| answered.get(&it.peer).is_some_and(can_read)).count();
         let proven = counted.clone().filter(|(other, _)| *other == doc).map(|(_, copies)| u32::from(*copies)).max();
         let is_own = node.profile().owner.as_deref() == Some(caller.author()) && node.has_lost_changes(doc);
-        summary.map_or(caller.is_admin() || is_own, |_| check_access(node, doc, caller).is_ok()).then(|| DocAtRisk {
+        summary.map_or(caller.is_admin() || is_own, |_| caller.may_read(node, doc)).then(|| DocAtRisk {
             id: doc.to_string(),
             title: summary.map_or_else(String::new, |summary| summary.title.clone()),
             copies: proven.unwrap_or(in_reach as u32),
@@ -173,7 +216,7 @@ pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {
     Reply::ok(api.core.peek(|node| {
         let pinned = node
             .pinned_summaries()
-            .filter(|(doc, summary)| summary.pins.contains(&node.id()) && caller.may_read(*doc, summary));
+            .filter(|(doc, summary)| summary.pins.contains(&node.id()) && caller.may_read(node, *doc));
         Pins { docs: BTreeSet::from_iter(pinned.map(|(doc, _)| doc.to_string())).into_iter().collect() }
     }))
 }

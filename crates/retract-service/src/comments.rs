@@ -68,7 +68,12 @@ impl Note {
             |it: &retract_text::Signature| it.time_ms == views::WITH_IMPORT_MS && it.author == by.author;
         let writes = if came_with_file(by) { document.writes_of(&attribute(run, WORDS)) } else { Vec::new() };
         let words = writes.iter().rfind(|it| document.signature(it.run).is_some_and(came_with_file));
-        Some(Self { text: words.map_or(note.text, |it| it.value.to_owned()), ..note })
+        let note = Self { text: words.map_or(note.text, |it| it.value.to_owned()), ..note };
+        let named_later = came_with_file(by).then(|| crate::word::sender::naming(document)).flatten();
+        Some(match named_later.as_ref().and_then(crate::versions::party_of) {
+            Some(from) if note.from.is_none() => Self { from: Some(from), shared: true, ..note },
+            _ => note,
+        })
     }
 
     /// `run` is the one that wrote it.
@@ -106,7 +111,7 @@ pub fn is_not_applied(document: &Document, thread: &Thread) -> bool {
 pub fn is_anothers(document: &Document, thread: &str, comment: &str, party: &str) -> bool {
     let (Ok(thread), Ok(run)) = (thread.parse(), comment.parse()) else { return false };
     let stored = document.attribute_of(run, THREADS).or_else(|| document.attribute_of(run, &attribute(thread, REPLY)));
-    let from = stored.and_then(|stored| serde_json::from_str::<Note>(stored).ok()?.from);
+    let from = stored.and_then(|stored| Note::read(document, run, stored)?.from);
     from.is_some_and(|from| !crate::versions::is_same_party(&from, party)) && sharings(document, run).is_empty()
 }
 
@@ -141,7 +146,9 @@ fn comment(document: &Document, AttributeWrite { run, value }: AttributeWrite) -
     let (created_ms, Note { text, shared, outside, .. }) = (note.created_ms(document, run), note);
     let deletions = writes_about(document, run, DELETED).into_iter().filter(|it| !document.has_lapsed(it.run));
     let mut deleters = deletions.filter_map(|it| document.signature(it.run));
-    if deleters.any(|deleter| deleter.author == by.author || deleter.kind == AuthorKind::Admin) {
+    if deleters
+        .any(|deleter| retract_prose::is_same_name(&deleter.author, &by.author) || deleter.kind == AuthorKind::Admin)
+    {
         return None;
     }
     let shared = match &document.standing(sharings(document, run))[..] {
@@ -337,7 +344,7 @@ pub async fn share(handle: Handle, name: Name, Body(request): Body<ShareComment>
 }
 
 pub async fn delete(handle: Handle, name: Name, Body(request): Body<Write>) -> Result<Reply<Receipt>> {
-    let own = |name, _, Comment { author, .. }| match handle.caller.is_admin() || author == handle.caller.author() {
+    let own = |name, _, Comment { author, .. }| match handle.caller.is_admin() || handle.caller.is(&author) {
         true => Ok(name),
         false => Err(Failure::new(Code::Forbidden, format!("only {author} or an admin may delete this comment"))),
     };

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use retract_api::Code;
-use retract_sync::{Action, DocId, Error, Job, Need, Node, Outcome, Profile, Revocation, Ticket, Time};
+use retract_sync::{Action, DocId, Error, Hindrance, Job, Need, Node, Outcome, Profile, Revocation, Ticket, Time};
 use rustc_hash::FxHashMap;
 
-use crate::access::{Claims, Gate, proof_of};
+use crate::access::{Claims, Gate, Kind, proof_of};
+use crate::access_log::{AccessLog, Visit};
 use crate::failure::Failure;
 use crate::host::{Clock, Host};
 use crate::live::Rooms;
@@ -36,6 +37,7 @@ struct Shared {
     schedule: Schedule,
     profile: Profile,
     gate: Gate,
+    access_log: AccessLog,
     clock: Arc<dyn Clock>,
     host: Box<dyn Host>,
 }
@@ -79,7 +81,7 @@ impl Future for Pending {
 
 impl Core {
     pub fn new(node: Node, profile: Profile, gate: Gate, clock: Arc<dyn Clock>, host: impl Host + 'static) -> Self {
-        gate.follow(node.revocations());
+        gate.follow(&node);
         let state = Mutex::new(State { node, waiting: FxHashMap::default(), keeper: None });
         Self(Arc::new(Shared {
             state,
@@ -89,6 +91,7 @@ impl Core {
             schedule: Schedule::new(clock.clone(), host.workers(), host.memory_bytes()),
             profile,
             gate,
+            access_log: AccessLog::default(),
             clock,
             host: Box::new(host),
         }))
@@ -96,7 +99,14 @@ impl Core {
 
     /// Calls the node. `call` must be quick, and must not use this handle.
     pub fn with<T>(&self, call: impl FnOnce(&mut Node, Time) -> T) -> T {
-        let result = self.drive(call);
+        let (result, has_reverted) = self.drive(|node, now| {
+            let before = node.counters().reverts_applied;
+            (call(node, now), node.counters().reverts_applied > before)
+        });
+        if has_reverted {
+            self.schedule().hurry();
+            self.flush_if_hurried();
+        }
         self.0.host.touch();
         result
     }
@@ -109,6 +119,11 @@ impl Core {
     /// As [`Core::with`], for look-ups that leave nothing to flush.
     pub fn peek<T>(&self, look: impl FnOnce(&Node) -> T) -> T {
         look(&self.state().node)
+    }
+
+    /// Why clients should go to another process. A lane counts once it has a share of the documents.
+    pub fn hindrance(&self, node: &Node) -> Option<Hindrance> {
+        node.hindrance().or_else(|| node.lanes_at_work().find_map(|lane| self.host().hindrance_of_lane(lane)))
     }
 
     /// Makes the request now, not when the result is first polled. See [`Node::request`] for `wait_ms`.
@@ -130,7 +145,9 @@ impl Core {
         own_copy: bool,
     ) -> Result<Result<Outcome, Error>, Failure> {
         self.recheck(claims)?;
-        let result = self.submit(Some(claims.clone()), need, wait_ms, own_copy).await;
+        let pending = self.submit(Some(claims.clone()), need, wait_ms, own_copy);
+        self.flush_if_hurried();
+        let result = pending.await;
         if result.is_err() {
             self.recheck(claims)?;
         }
@@ -144,6 +161,13 @@ impl Core {
         state.waiting.insert(ticket, Waiter { answer, claims });
         self.0.host.touch();
         Pending { answer: pending, ticket, abandoned: self.0.abandoned.clone() }
+    }
+
+    /// A revert does not wait for the other tasks that are ready.
+    fn flush_if_hurried(&self) {
+        if self.schedule().is_hurried() {
+            self.flush();
+        }
     }
 
     /// Carries out the node's waiting actions now, so that the rooms have seen every change made so far.
@@ -166,13 +190,20 @@ impl Core {
                     rooms.moved(node, doc);
                     crate::steering::follow_move(self, node, doc);
                 }
+                Action::Sickness => crate::steering::follow_sickness(self, node),
                 Action::Reloaded { doc } => rooms.dismiss(doc),
                 Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
                 Action::Work(job) => host.spawn(Box::pin(self.clone().work(job))),
                 Action::Resume => host.spawn(Box::pin(self.clone().resume())),
+                Action::Fetched { doc, owner, credential } => {
+                    let visit = Visit { doc: Some(doc), ..Visit::new("pin", &Default::default()) };
+                    let token_id = credential.split_once(':').map_or(&credential[..], |(_, id)| id);
+                    self.access_log().note(self, node, &visit, 200, Some((&owner, None, token_id)));
+                }
                 Action::Revoked => {
-                    self.gate().follow(node.revocations());
+                    self.gate().follow(node);
                     rooms.revoked(self.gate(), now);
+                    rooms.documents().into_iter().for_each(|doc| rooms.moved(node, doc));
                     let is_refused = |claims: &Arc<Claims>| self.gate().recheck(claims, now.unix_ms).is_err();
                     let mut refused: Vec<Ticket> = waiting.keys().copied().collect();
                     refused.retain(|ticket| waiting[ticket].claims.as_ref().is_some_and(is_refused));
@@ -224,6 +255,19 @@ impl Core {
     /// Checks a client's token, once this peer has heard what the servers in its reach have revoked. Has the node
     /// remember who has signed in.
     pub async fn admit(&self, token: &str) -> Result<Arc<Claims>, Failure> {
+        let claims = self.admit_to_metrics(token).await?;
+        if claims.kind == Kind::Monitor {
+            return Err(Failure::new(Code::Forbidden, "a monitor's token opens only /metrics"));
+        }
+        if claims.works_for.is_some() {
+            // A server of the release before would mark the agent's edits as those of someone who is shut out.
+            self.peek(Node::check_has_register)?;
+        }
+        Ok(claims)
+    }
+
+    /// The same for any kind of token.
+    pub async fn admit_to_metrics(&self, token: &str) -> Result<Arc<Claims>, Failure> {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
         self.await_briefing().await?;
         self.recheck(&claims)?;
@@ -236,6 +280,9 @@ impl Core {
         }
         if self.drive(|node, now| node.note_bearer(now, &claims.id, &claims.author, claims.issued_ms)) {
             self.0.host.touch();
+        }
+        if let Some(token) = claims.token_id().filter(|_| !claims.groups.is_empty() && claims.source.is_none()) {
+            self.with(|node, now| node.note_groups_shown(now, (token.id, claims.person()), &claims.groups));
         }
         if let Some((scope, proof)) = self.profile().owner.as_ref().and_then(|_| proof_of(token, &claims)) {
             self.with(|node, _| node.keep_proof(scope, proof));
@@ -270,7 +317,7 @@ impl Core {
     /// The same, for a caller that holds the node.
     pub(crate) fn recheck_on(&self, node: &Node, now: Time, claims: &Claims) -> Result<(), Failure> {
         // The node may have heard of a revocation since the last flush.
-        self.gate().follow(node.revocations());
+        self.gate().follow(node);
         self.gate().recheck(claims, now.unix_ms)?;
         if node.is_twin() {
             let message = "this peer has stopped serving, because another with its identity was running before it";
@@ -347,6 +394,10 @@ impl Core {
 
     pub fn gate(&self) -> &Gate {
         &self.0.gate
+    }
+
+    pub(crate) fn access_log(&self) -> &AccessLog {
+        &self.0.access_log
     }
 
     pub(crate) fn clock(&self) -> &Arc<dyn Clock> {

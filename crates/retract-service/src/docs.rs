@@ -7,29 +7,36 @@ use std::sync::Arc;
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
     DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
-    SURVEY_PAGE, Survey, attribute,
+    SURVEY_PAGE, Scope, Survey, attribute,
 };
 use retract_text::{AuthorKind, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
-use super::extract::{Admission, BODY_COPIES, Body, Caller, Params, Reply, check_name, page_size, wait_ms};
+use super::extract::{
+    Admission, BODY_COPIES, Body, Caller, Params, Reply, check_name, page_size, parse_matter, wait_ms,
+};
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
 use super::relay::is_guest;
 use super::word::Incoming;
-use super::{Api, files, sharing, views};
+use super::{Api, files, firm, sharing, views};
 
 pub(super) async fn create(
     api: Api,
     caller: Caller,
     admission: Admission,
+    headers: http::HeaderMap,
     Body(mut request): Body<CreateDoc>,
 ) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
-    caller.require_unlimited()?;
-    let (mut word, mut is_plain, mut held) = (None, false, api.pace.account(&caller).hold_nothing());
+    let asked =
+        request.copy.is_some().then(|| (request.title.clone(), request.matter.clone(), request.authors.clone()));
+    let original = Box::pin(crate::copying::take(&api, &caller, &headers, &mut request)).await?;
+    let matter = firm::filing::for_new(&api, &caller, request.matter.as_deref()).await?;
+    let mut is_plain = original.as_ref().is_some_and(|it| it.is_plain);
+    let (mut word, mut held) = (None, api.pace.account(&caller).hold_nothing());
     let bytes = request.docx.as_ref().or(request.file.as_ref().map(|file| &file.data)).map_or(0, String::len);
     if let Some(read) = Incoming::take(&mut request)? {
         let word = word.insert(Arc::new(admission.off_loop_in_turn(&api, bytes, read).await?));
@@ -53,20 +60,28 @@ pub(super) async fn create(
     if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&replicas.into()) {
         return Err(Failure::bad(format!("`replicas` must be from {MIN_REPLICAS} to {MAX_REPLICAS}")));
     }
-    let access = sharing::listed(&caller, request.authors)?.unwrap_or_default();
+    let private = (caller.0.source.is_some() && matter.is_none() && original.is_none())
+        .then(|| vec![caller.0.person().to_owned()]);
+    let access = sharing::listed(&caller, request.authors)?.or(private).unwrap_or_default();
     // Servers would take nothing more of it from here.
     if api.core.profile().owner.as_ref().is_some_and(|owner| !access.is_empty() && !access.contains(owner)) {
         let message = "this laptop reaches no server, and can make only documents that its owner may open; \
                        add the owner to `authors`, or send this to a server";
         return Err(Failure::new(Code::Unavailable, message));
     }
-    let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
-    let mut content = NewDocument { title: request.title, text: request.text, replicas, access, ..Default::default() };
+    let verb = matter.map_or("create".to_owned(), |matter| format!("create in {matter}"));
+    let key = match &original {
+        // It may have changed since the first try.
+        Some(original) => caller.key(request.key.as_deref(), &("copy", original.doc, asked))?,
+        None => caller.key(request.key.as_deref(), &(verb, &request.title, &request.text, replicas, &access))?,
+    };
+    let mut content =
+        NewDocument { title: request.title, text: request.text, replicas, access, matter, ..Default::default() };
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
     let mut writer = caller.writer();
     let mut doc = match key_id {
         Some(key_id) => key_id.with_content(&content, writer.kind),
-        None => api.core.with(|node, _| node.new_doc_id()),
+        None => api.core.with(|node, _| node.new_own_doc_id()),
     };
     let wait = wait_ms(request.wait_ms);
     if let Err(refusal) = sharing::check_names(&api, &caller, &content.access).await {
@@ -90,7 +105,7 @@ pub(super) async fn create(
         let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {
             // The first release named a document by its key alone. That document can tell whether this is a retry.
-            Outcome::KeyTaken(first) if Some(first) == key_id => doc = first,
+            Outcome::KeyTaken(first) if Some(first) == key_id || (original.is_some() && first != doc) => doc = first,
             // The first try may have come with another kind of token.
             Outcome::KeyTaken(first) => {
                 let is_its = |kind: &AuthorKind| key_id.map(|id| id.with_content(&content, *kind)) == Some(first);
@@ -166,6 +181,11 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     // Clients make a brief read to find a document, and show nothing of it.
     crate::shown_lists::note(&handle, authors.as_deref().filter(|_| !query.brief));
     let lost_changes = handle.with(|node, _| Ok(node.lacks_stored_changes(handle.doc))).await?;
+    let standing = |node: &mut Node, _| {
+        let role = node.allows(handle.caller.principal(), handle.doc, retract_sync::Deed::Read)?;
+        Ok((role, views::matters(node, handle.doc)))
+    };
+    let (role, matters) = handle.with(standing).await?;
     let doc = handle.read(|document| {
         let text = past_text.map_or_else(|| if query.brief { Ok(String::new()) } else { handle.text(document) }, Ok)?;
         let version = at.unwrap_or_else(|| document.version()).to_string();
@@ -181,6 +201,9 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
             replicas,
             others_unknown,
             authors,
+            matters,
+            role: Some(firm::matters::role_view(role)),
+            trashed: views::is_trashed(document),
             lost_changes,
         })
     });
@@ -189,13 +212,27 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     handle.compute(doc.text.len() / 16, || Reply::ok(doc).into_response()).await
 }
 
-pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDocs>) -> Result<Reply<DocList>> {
+pub(super) async fn list(
+    api: Api,
+    caller: Caller,
+    headers: http::HeaderMap,
+    Params(query): Params<ListDocs>,
+) -> Result<Reply<DocList>> {
+    if let Some(since_ms) = query.active_since {
+        query.q.iter().try_for_each(|words| check_name("q", words))?;
+        return Reply::ok(crate::across::active::list(&api, &caller, &headers, &query, since_ms).await?);
+    }
     let limit = page_size(query.limit)?;
     let title = query.q.unwrap_or_default();
     check_name("q", &title)?;
     let cursor = query.cursor.as_deref().map(Cursor::parse).transpose()?;
     let list = cursor.as_ref().map_or_else(|| u128::from_le_bytes(api.core.random()) as u64, |cursor| cursor.list);
+    let matter = query.matter.as_deref().map(parse_matter).transpose()?;
+    if (matter.is_some() || query.trashed) && api.core.peek(Node::check_has_register).is_err() {
+        return Reply::ok(DocList { whole: true, ..DocList::default() });
+    }
     let filter = Filter {
+        scope: Scope { matter, trashed: Some(query.trashed), ..Scope::default() }.into(),
         title,
         list,
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
@@ -214,6 +251,7 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         restricted: listing.restricted,
         title: listing.title,
         updated_ms: listing.changed_ms,
+        active_ms: None,
     };
     Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable, whole: !may_hide })
 }
@@ -239,8 +277,8 @@ pub struct Found {
 /// The filter, narrowed to what the caller may read.
 pub(super) fn as_seen_by(caller: &Caller, filter: Filter) -> Filter {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
-    let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    Filter { reader, only, ..filter }
+    let only = caller.principal().docs.clone();
+    Filter { reader, only, scope: Scope { caller: Some(caller.principal().clone()), ..*filter.scope }.into(), ..filter }
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
@@ -249,8 +287,8 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
         api.core.peek(|node| {
-            let may_read = |doc| node.summary(doc).is_some_and(|summary| caller.may_read(doc, summary));
-            docs.retain(|(doc, listing)| !listing.restricted || caller.is_admin() || may_read(*doc));
+            let is_open = |listing: &Listing| !listing.restricted && caller.0.matter.is_none();
+            docs.retain(|(doc, listing)| is_open(listing) || caller.may_read(node, *doc));
             silent =
                 node.members().filter(|it| it.can_be_home() || silent.contains(&it.id())).map(Member::id).collect();
             may_hide = true;

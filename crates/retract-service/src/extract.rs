@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderValue, StatusCode, header};
 use retract_api::{Code, Time, limits};
-use retract_sync::{DocId, Summary, Writer};
+use retract_sync::{Deed, DocId, Node, Principal, Writer};
 use retract_text::{ChangeId, Key, RunId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,9 +57,23 @@ pub fn to_json(value: &impl Serialize) -> Vec<u8> {
 
 /// The bearer of a verified token.
 #[derive(Clone)]
-pub struct Caller(pub Arc<Claims>);
+pub struct Caller(pub Arc<Claims>, pub(crate) Arc<Principal>);
 
 impl Caller {
+    pub fn new(claims: Arc<Claims>) -> Self {
+        let principal = claims.principal().into();
+        Self(claims, principal)
+    }
+
+    pub fn principal(&self) -> &Principal {
+        &self.1
+    }
+
+    /// Whether that is the caller's name, however its letters are encoded.
+    pub fn is(&self, author: &str) -> bool {
+        retract_prose::is_same_name(self.author(), author)
+    }
+
     pub fn author(&self) -> &str {
         &self.0.author
     }
@@ -74,23 +88,24 @@ impl Caller {
 
     /// Whether the token's own list of documents, if it has one, names this one.
     pub fn covers(&self, doc: DocId) -> bool {
-        self.0.docs.is_none() || self.0.covers(&doc.to_string())
+        self.1.covers(doc)
     }
 
-    pub fn may_read(&self, doc: DocId, summary: &Summary) -> bool {
-        self.covers(doc) && !summary.is_record() && (self.is_admin() || summary.may_read(self.author()))
+    /// By the copy on this peer.
+    pub fn may_read(&self, node: &Node, doc: DocId) -> bool {
+        node.allows(&self.1, doc, Deed::Read).is_ok()
     }
 
     pub fn require_writer(&self) -> Result<()> {
-        if self.0.read_only { Err(Failure::new(Code::Forbidden, "this token may only read")) } else { Ok(()) }
+        if self.0.read_only { Err(retract_sync::Denial::ReadOnly.into()) } else { Ok(()) }
     }
 
     /// For calls that reach beyond single documents.
     pub fn require_unlimited(&self) -> Result<()> {
-        match self.0.docs {
-            Some(_) => Err(Failure::new(Code::Forbidden, "this token is limited to given documents")),
-            None => Ok(()),
+        if self.0.docs.is_some() || self.0.matter.is_some() {
+            return Err(Failure::new(Code::Forbidden, "this token is limited to given documents"));
         }
+        Ok(())
     }
 
     pub fn require_admin(&self) -> Result<()> {
@@ -250,6 +265,10 @@ impl FromRequestParts for Name {
 /// Names are opaque to clients, so one that does not parse is simply one that does not exist.
 pub fn parse_doc(text: &str) -> Result<DocId> {
     text.parse().map_err(|_| Failure::new(Code::NotFound, "no such document: an ID has 32 hex digits"))
+}
+
+pub fn parse_matter(text: &str) -> Result<retract_sync::MatterId> {
+    text.parse().map_err(|_| Failure::new(Code::NotFound, "no such matter: an ID has 32 hex digits"))
 }
 
 pub fn parse_run(text: &str) -> Result<RunId> {

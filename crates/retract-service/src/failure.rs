@@ -2,6 +2,7 @@
 
 use http::{HeaderValue, StatusCode, header};
 use retract_api::{Code, Error, ErrorReply};
+use retract_sync::Denial;
 
 use super::extract::Reply;
 use super::message::{IntoResponse, Response};
@@ -54,6 +55,7 @@ impl From<retract_text::Error> for Failure {
         let (code, edit) = match error {
             // The request is sound, and a replica that has been upgraded can serve it.
             Text::NeedsUpgrade => (Code::Unavailable, None),
+            Text::Lengthy => (Code::Unavailable, None),
             Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
             Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } | Text::MovedIntoItself { edit } => {
                 (Code::BadRequest, Some(edit as u32))
@@ -89,6 +91,18 @@ impl From<retract_sync::Error> for Failure {
             Sync::Refused(_) => Code::Conflict,
         };
         Self::new(code, error.to_string())
+    }
+}
+
+impl From<Denial> for Failure {
+    fn from(denial: Denial) -> Self {
+        let code = match denial {
+            Denial::Limited | Denial::ShutOut | Denial::ReadOnly | Denial::Agent | Denial::Role => Code::Forbidden,
+            Denial::Trashed => Code::Trashed,
+            Denial::UnknownMatter | Denial::Behind => Code::CatchingUp,
+            Denial::NoCopy => Code::Unavailable,
+        };
+        Self::new(code, denial.to_string())
     }
 }
 

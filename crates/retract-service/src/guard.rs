@@ -10,10 +10,11 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
+use super::access_log::Visit;
 use super::after::NextAfter;
 use super::extract::{Admission, Caller, RawBody, check_query, check_values, count_values};
 use super::failure::{Failure, Result};
-use super::message::{Payload, Response, payload};
+use super::message::{IntoResponse, Payload, Response, payload};
 use super::pace::Held;
 use super::router::{Precedence, Route};
 use super::tries::Try;
@@ -39,7 +40,7 @@ pub(super) async fn guard_mcp<F: Future<Output = Response>>(
     body: &mut Payload,
     serve: impl FnOnce(http::Request<Bytes>) -> F,
 ) -> Result<Response> {
-    let account = api.pace.account(&Caller(api.core.admit(bearer(&parts.headers)?).await?));
+    let account = api.pace.account(&Caller::new(api.core.admit(bearer(&parts.headers)?).await?));
     let mut held = account.hold()?;
     held.grow(Buffers::of(&parts))?;
     account.admit().await?;
@@ -55,8 +56,25 @@ pub(super) async fn guard_mcp<F: Future<Output = Response>>(
     Ok(serve(http::Request::from_parts(parts, body)).await)
 }
 
-pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
-    let caller = Caller(api.core.admit(bearer(&parts.headers)?).await?);
+/// Answers a call, and writes that in the access log unless another peer has decided it.
+pub(super) async fn guard(api: &Api, parts: Parts, body: &mut Payload, route: &Route) -> Response {
+    let named = |name| route.path.split('/').zip(parts.uri.path().split('/')).find(|it| it.0 == name).map(|it| it.1);
+    let visit = Visit {
+        doc: named("{doc}").and_then(|doc| doc.parse().ok()),
+        matter: named("{matter}").and_then(|matter| matter.parse().ok()),
+        changes_rights: route.changes_rights,
+        ..Visit::new(route.name, &parts.headers)
+    };
+    let admitted = async { api.core.admit(bearer(&parts.headers)?).await }.await;
+    let claims = admitted.clone().ok().or_else(|| api.core.gate().recall(bearer(&parts.headers).ok()?));
+    let response = async { serve(api, Caller::new(admitted?), parts, body, route).await }.await.into_response();
+    if response.extensions().get::<relay::PassedOn>().is_none() {
+        visit.log(&api.core, response.status().as_u16(), claims.as_deref());
+    }
+    response
+}
+
+async fn serve(api: &Api, caller: Caller, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
     check_query(&parts, &route.query)?;
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
@@ -68,6 +86,9 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         Precedence::First => account.party_at(Rank::Revert, Rank::CatchUp),
         _ => account.party(),
     };
+    if party.rank == Rank::Revert {
+        api.core.schedule().hurry();
+    }
     let (bytes, may_be_refused) = (body.len(), route.precedence == Precedence::Usual);
     let arrived = api.core.clock().elapsed();
     let answer = async {
@@ -87,7 +108,11 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         if let Some(response) = relay::pass_on(api, &parts, &body).await? {
             return Ok(response);
         }
+        if route.is_for_servers && api.core.profile().owner.is_some() {
+            return relay::pass_to_server(api, &parts, &body).await;
+        }
         parts.extensions.insert(caller.clone());
+        parts.extensions.insert(route.deed);
         parts.extensions.insert(Admission { party, may_be_refused, waited });
         parts.extensions.insert(RawBody(body));
         let is_read = parts.method == Method::GET;

@@ -1,11 +1,11 @@
 //! One caller's way to one document. Nothing else in the API touches a document, so access is checked here alone.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use http::request::Parts;
 use retract_api::{Code, Read, Tries};
-use retract_sync::{DocId, Need, Node, Outcome, Time, Try};
+use retract_sync::{Deed, Denial, DocId, Need, Node, Outcome, Time, Try};
 use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
 use super::after::{NextAfter, parse_after};
@@ -27,6 +27,8 @@ const DOCUMENT_COPIES: usize = 4;
 const TEXT_BYTES_PER_UNIT: usize = 3;
 /// So that a text which merges have pushed far past the limit can still be read.
 const MOST_TEXT_BYTES: usize = 60 << 20;
+
+const DEEDS: [Deed; 4] = [Deed::Read, Deed::TakeBack, Deed::Edit, Deed::Manage];
 
 #[derive(Clone)]
 pub struct Handle {
@@ -51,6 +53,10 @@ pub struct Handle {
 struct Request {
     has_begun: AtomicBool,
     has_written: AtomicBool,
+    /// The place in [`DEEDS`] of what it does.
+    deed: AtomicU8,
+    /// For a socket: the node's revision of rights when that was last allowed.
+    allowed_at: AtomicU64,
     /// For the copies of the text that it has taken.
     held: Mutex<Held>,
 }
@@ -62,6 +68,8 @@ impl Handle {
         let request = Arc::new(Request {
             has_begun: false.into(),
             has_written: false.into(),
+            deed: (Deed::Read as u8).into(),
+            allowed_at: u64::MAX.into(),
             held: account.hold_nothing().into(),
         });
         let after = read.after.as_deref().map(parse_after).transpose()?.unwrap_or_default();
@@ -79,7 +87,7 @@ impl Handle {
             request,
         };
         if !handle.caller.covers(doc) {
-            return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
+            return Err(Denial::Limited.into());
         }
         handle.with(|_, _| Ok(())).await?;
         if read.after.is_some() {
@@ -118,6 +126,27 @@ impl Handle {
         failure
     }
 
+    /// Refuses a caller who may not do this, now and at each later step of the request.
+    pub fn require(&self, deed: Deed) -> Result<()> {
+        if deed as u8 > self.request.deed.load(Ordering::Relaxed) {
+            self.api.core.peek(|node| node.allows(self.caller.principal(), self.doc, deed))?;
+            self.request.deed.store(deed as u8, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// A socket asks again only when rights have changed, so that a keystroke does not pay for it.
+    fn check_access(&self, node: &Node, now: Time) -> Result<()> {
+        let (Request { deed, allowed_at, .. }, revision) = (&*self.request, node.rights_revision());
+        let is_as_before = self.is_seated && allowed_at.load(Ordering::Relaxed) == revision;
+        if !is_as_before || now.unix_ms >= self.caller.0.expires_ms || node.is_twin() {
+            self.api.core.recheck_on(node, now, &self.caller.0)?;
+            node.allows(self.caller.principal(), self.doc, DEEDS[usize::from(deed.load(Ordering::Relaxed))])?;
+            allowed_at.store(revision, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Runs `work` with the document in memory. Access is checked each time, since it can change during a wait.
     pub async fn with<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
         let result = self.with_open(work).await;
@@ -127,8 +156,7 @@ impl Handle {
     async fn with_open<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
         let mut work = Some(work);
         let mut checked = |node: &mut Node, now: Time| {
-            self.api.core.recheck_on(node, now, &self.caller.0)?;
-            check_access(node, self.doc, &self.caller)?;
+            self.check_access(node, now)?;
             work.take().expect("it runs once")(node, now)
         };
         // The first also tells the node the time, so that a pause which has just ended counts for the second.
@@ -327,14 +355,15 @@ impl Handle {
         is_heavy: impl FnOnce(&Document) -> bool,
         look: impl FnOnce(&mut Document) -> Result<T>,
     ) -> Result<Option<T>> {
-        self.read(|it| if is_heavy(it) { Ok(None) } else { Patience::BRIEF.review(|| look(it)).transpose() }).await
+        let brief = |it: &mut Document| Patience::Steps(it.steps_of_a_copy()).review(|| look(it)).transpose();
+        self.read(|it| if is_heavy(it) { Ok(None) } else { brief(it) }).await
     }
 
-    /// Whether planning a write, with nothing written, outlasts a glance. A refusal is left to the write, which may find the
+    /// Whether planning a write, with nothing written, would hold up typing. A refusal is left to the write, which may find the
     /// first copy of its key instead.
     pub async fn is_slow(&self, plan: impl FnOnce(&mut Document) -> Result<(), retract_text::Error>) -> Result<bool> {
         self.read(crate::word::learn_edges).await?;
-        Ok(self.glance(|_| false, |document| Ok(plan(document).is_ok())).await?.is_none())
+        self.read(|document| Ok(Patience::BRIEF.review(|| plan(document)).is_none())).await
     }
 
     /// Runs a draft, or a look like a glance's, on a copy, and ends it if the caller goes away.
@@ -391,19 +420,6 @@ impl Handle {
     }
 }
 
-pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {
-    match node.summary(doc) {
-        Some(summary) if !caller.may_read(doc, summary) => {
-            Err(Failure::new(Code::Forbidden, "this document is restricted to other authors"))
-        }
-        Some(_) if !caller.is_admin() && node.is_being_removed(doc, caller.author()) => {
-            Err(retract_sync::Error::CatchingUp.into())
-        }
-        Some(_) => Ok(()),
-        None => Err(retract_sync::Error::NotOpen.into()),
-    }
-}
-
 /// Whether a change that this peer holds is on two machines, by the end of the wait.
 pub(super) fn saved(
     api: &Api,
@@ -448,6 +464,7 @@ impl FromRequestParts for Handle {
         let admission = Admission::from_request_parts(parts, api).await?;
         let mut handle = Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? };
         handle.after.1 = parts.extensions.get().cloned();
+        handle.require(*parts.extensions.get().expect("the guard ran first"))?;
         Ok(handle)
     }
 }

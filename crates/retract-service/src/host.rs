@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Either, select};
 use http::request::Parts;
-use retract_sync::{Action, Node, PeerId, Time};
+use retract_sync::{Action, Hindrance, Node, PeerId, Time};
 
 use crate::Core;
 use crate::failure::Result;
@@ -75,7 +75,33 @@ pub trait Host: Send + Sync {
         0
     }
 
+    /// Whether the process wants several lanes. It then follows a [`crate::Detour`].
+    fn has_lanes(&self) -> bool {
+        false
+    }
+
+    /// What keeps one of those after the first from its work.
+    fn hindrance_of_lane(&self, _lane: usize) -> Option<Hindrance> {
+        None
+    }
+
+    /// Where the words of this peer's documents are kept. Without one, a search reads them all.
+    fn index(&self) -> Option<std::sync::Arc<dyn crate::Index>> {
+        None
+    }
+
+    /// Tells the operator.
+    fn warn(&self, _message: &str) {}
+
     fn random(&self) -> [u8; 16];
+
+    /// Appends a line to the access log of the day of this time.
+    fn log_access(&self, _time_ms: u64, _line: Vec<u8>) {}
+
+    /// Whether it serves `/oauth`.
+    fn has_sign_in(&self) -> bool {
+        false
+    }
 
     /// Passes a request on to the first of `peers` that takes it. A request for a live socket becomes a tunnel.
     fn forward(

@@ -6,32 +6,41 @@
 //! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
 
 pub mod access;
+mod access_log;
+mod across;
 mod after;
 mod agreeing;
 mod attributes;
 mod clause_passages;
 mod cluster;
 mod comments;
+mod copying;
 mod core;
 mod docs;
 mod edits;
 mod extract;
+mod extras;
 mod failure;
 pub mod files;
+mod firm;
 mod forwarding;
 mod guard;
 mod handle;
 mod host;
-mod lane;
+mod line;
 pub mod live;
 mod message;
+mod once;
+mod one_call;
 mod operating;
 mod pace;
 mod places;
 mod reading;
+mod refused;
 mod relay;
 mod relocate;
 mod renumbering;
+mod replacing;
 mod resolve;
 mod restoring;
 mod reverts;
@@ -61,13 +70,16 @@ mod write;
 
 use std::sync::Arc;
 
+pub use self::across::indexing::{Index, IndexResult, Marks};
 pub use self::core::{Core, Pending};
 pub use self::failure::Failure;
+pub use self::firm::Identity;
 pub use self::forwarding::{Attempt, ForwardError, Forwarded, Forwarding, Repeat};
 pub use self::guard::{Buffers, bearer};
 pub use self::host::{Clock, Host, Task};
 pub use self::message::{IntoResponse, Payload, Request, Response, payload};
 use self::pace::Pace;
+pub use self::relay::{Detour, doc_in};
 pub use self::resolve::check_edits;
 pub use self::router::{Pattern, Service, no_such_route};
 pub use self::routes::openapi;
@@ -83,6 +95,7 @@ struct Api {
     texts: Arc<Texts>,
     shown_lists: Arc<shown_lists::ShownLists>,
     lines: Arc<agreeing::Lines>,
+    indexing: Arc<across::indexing::Indexing>,
 }
 
 impl Api {

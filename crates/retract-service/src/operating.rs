@@ -1,10 +1,10 @@
 //! Whether a peer is ready, its twins, drains, and accepting a loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use http::HeaderValue;
+use http::{HeaderValue, StatusCode};
 use retract_api::{AcceptLoss, Code, Drain, Draining, Health, LossAccepted, NotReady, Twin, headers};
-use retract_sync::{Hindrance, Node, PeerId, Query, Status};
+use retract_sync::{Hindrance, Member, Node, PeerId, Query, Status};
 
 use crate::Api;
 use crate::cluster::{peer_names, survey};
@@ -14,7 +14,16 @@ use crate::message::{IntoResponse, Response};
 use crate::tokens::STORE_WITHIN;
 
 pub(super) async fn health(api: Api) -> Result<Response> {
-    let (hindrance, peers) = api.core.peek(|node| (node.hindrance(), node.members().count() as u32));
+    report_health(&api, StatusCode::OK)
+}
+
+/// For a load balancer, which goes by the status.
+pub(super) async fn ready(api: Api) -> Result<Response> {
+    report_health(&api, StatusCode::SERVICE_UNAVAILABLE)
+}
+
+fn report_health(api: &Api, unless_ready: StatusCode) -> Result<Response> {
+    let (hindrance, peers) = api.core.peek(|node| (api.core.hindrance(node), node.processes() as u32));
     let reason = hindrance.map(|hindrance| match hindrance {
         Hindrance::Twin => NotReady::Twin,
         Hindrance::Outdated => NotReady::Outdated,
@@ -25,7 +34,8 @@ pub(super) async fn health(api: Api) -> Result<Response> {
         Hindrance::Draining => NotReady::Draining,
         Hindrance::CutOff => NotReady::CutOff,
     });
-    let mut response = Reply::ok(Health { ready: reason.is_none(), reason, peers })?.into_response();
+    let health = Health { ready: reason.is_none(), reason, peers, sign_in: api.core.host().has_sign_in() };
+    let mut response = Reply(if health.ready { StatusCode::OK } else { unless_ready }, health).into_response();
     // Anyone may ask, so the name is hashed with the cluster's ID.
     let named = format!("{:?} {}", api.core.peek(Node::cluster), api.core.profile().machine);
     let mark = HeaderValue::from_str(&blake3::hash(named.as_bytes()).to_hex()[..16]).expect("it is hexadecimal");
@@ -42,7 +52,8 @@ pub(super) fn twins(node: &Node, statuses: &[Status]) -> Vec<Twin> {
         let (machine, url) = (twin.profile.machine.clone(), twin.profile.url.clone());
         Some(Twin { peer: original.profile.name.clone(), machine, url, laptop: twin.is_laptop() })
     };
-    running.into_iter().filter_map(describe).collect()
+    let by_process = running.into_iter().filter_map(describe).map(|it| ((it.url.clone(), it.peer.clone()), it));
+    BTreeMap::from_iter(by_process).into_values().collect()
 }
 
 pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) -> Result<Reply<Draining>> {
@@ -68,8 +79,8 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
     }
     let given_up = members.iter().any(|member| member.is_given_up() && !member.is_laptop());
-    let ids = members.iter().map(|member| member.id().to_string()).collect();
-    Reply::ok(Draining { peers: members.into_iter().map(|member| member.profile.name).collect(), ids, given_up })
+    let ids = Vec::from_iter(members.iter().map(Member::id));
+    Reply::ok(Draining { peers: peer_names(&api, &ids), ids: ids.iter().map(PeerId::to_string).collect(), given_up })
 }
 
 /// A laptop's own alarm is for its owner to end, on that laptop.

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::extract::{Body, Name, Reply, check_name, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::once::Keyed;
 use super::reading::Outlined;
 use super::{rights, views};
 
@@ -58,7 +59,6 @@ fn describe(Outlined { version, text, outline }: Outlined, report: Report, unit:
 }
 
 pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settle>) -> Result<Reply<Settled>> {
-    handle.caller.require_writer()?;
     check_name("place", &place)?;
     match request.action {
         Settlement::Leave => {}
@@ -71,18 +71,11 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
         handle.await_version(previewed, wait_ms(request.wait_ms)).await?;
     }
     let wait = wait_ms(request.wait_ms);
-    let first = match handle.earlier_copy(key, wait).await {
-        // The first release stored its keys without `whole_spot`.
-        Err(failure) if failure.code() == Code::KeyReused && !request.whole_spot => {
-            let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
-            handle.first_copy(key).await
-        }
-        first => first,
-    };
-    let change = match first? {
-        Some(first) => first,
-        None => write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?,
-    };
+    // The first release stored its keys without `whole_spot`.
+    let stored = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
+    let key = if !request.whole_spot && matches!(handle.first_copy(stored).await, Ok(Some(_))) { stored } else { key };
+    let write = write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key);
+    let change = handle.once(Keyed::Copied(key), wait, write).await?.change();
     let (change, saved) = handle.saved_copy(change, wait).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
     let lost = move |document: &mut Document| match document.revert_info(change.run) {

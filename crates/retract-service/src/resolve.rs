@@ -5,13 +5,17 @@
 
 use std::ops::Range;
 
-use retract_api::{AddClause, Code, Edit, Extent, FileWarning, Move, Quote, Rewrite};
-use retract_prose::{Difference, Excerpt, Modelled, Page, QuoteError, Restated, RewriteError, Span, Splice, Table};
+use retract_api::{AddClause, Code, Edit, Extent, FileWarning, Move, Quote, Rewrite, Signed, Skipped};
+use retract_prose::{
+    Difference, Excerpt, Modelled, Page, QuoteError, Restated, RewriteError, Span, Splice, Table, Wanted,
+};
 use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
+use super::refused::{self, Refusals};
 use super::renumbering::{Renumbering, add_clause};
+use super::replacing::replace_all;
 use super::spelling;
 use super::views::Text;
 
@@ -25,6 +29,11 @@ pub struct Resolved {
     pub is_restyled: bool,
     pub modelled: Vec<Modelled>,
     pub warnings: Vec<FileWarning>,
+    /// The places that quotes with `all` have matched, if there are any such.
+    pub matches: Option<u32>,
+    pub skipped: Vec<Skipped>,
+    /// The index of each edit's first step.
+    first_steps: Vec<usize>,
 }
 
 /// What a writer named, and so what must still hold of it.
@@ -62,6 +71,19 @@ impl Resolved {
             Difference::Move { at, len, to } => Step::Move { at, len, to },
         });
         steps.collect()
+    }
+
+    /// After the last edit, the number of steps.
+    pub fn first_step(&self, edit: usize) -> usize {
+        self.first_steps.get(edit).copied().unwrap_or(self.differences.len())
+    }
+
+    /// Says that a change is made although `by` has taken it back.
+    fn warn(&mut self, by: &Signed) {
+        let warning = refused::warning(by);
+        if !self.warnings.contains(&warning) {
+            self.warnings.push(warning);
+        }
     }
 
     fn add(&mut self, edit: usize, (differences, named): Placed, is_typed: bool) {
@@ -110,7 +132,8 @@ pub fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Ve
 
 /// The refusal that these edits would get in this text, for a client that would otherwise open a run for nothing.
 pub fn check_edits(text: impl Into<Page>, edits: &[Edit]) -> Result<()> {
-    Resolver::new(text, Unit::Scalar).renumbering(false, edits).go_on(edits, usize::MAX).map(drop)
+    let edits = Vec::from_iter(edits.iter().map(|edit| edit.bare().clone()));
+    Resolver::new(text, Unit::Scalar).renumbering(false, &edits).go_on(&edits, usize::MAX).map(drop)
 }
 
 /// The tables of each edit that was made from a Word document's Markdown view, by its index.
@@ -123,6 +146,7 @@ pub struct Resolver {
     unit: Unit,
     renumbering: Option<Renumbering>,
     tables: Tables,
+    refusals: Refusals,
     pub done: usize,
     pub resolved: Resolved,
 }
@@ -134,6 +158,7 @@ impl Resolver {
             unit,
             renumbering: None,
             tables: Tables::new(),
+            refusals: Refusals::default(),
             done: 0,
             resolved: Resolved::default(),
         }
@@ -141,6 +166,10 @@ impl Resolver {
 
     pub fn with_tables(self, tables: Tables) -> Self {
         Self { tables, ..self }
+    }
+
+    pub fn heeding(self, refusals: Refusals) -> Self {
+        Self { refusals, ..self }
     }
 
     /// If `is_asked`, or if an edit adds a clause, it renumbers after each new clause and after the last edit.
@@ -153,6 +182,7 @@ impl Resolver {
         let Some(renumbering) = &mut self.renumbering else { return Ok(()) };
         let placed = renumbering.apply(&mut self.page, self.unit)?;
         self.resolved.is_restyled |= !placed.0.is_empty();
+        self.refusals.follow(&placed.0);
         self.resolved.add(self.done - 1, placed, false);
         if is_last {
             self.resolved.relied_on.push(Reliance { edit: self.done - 1, naming: Naming::Numbers, passage: 0..0 });
@@ -182,18 +212,51 @@ impl Resolver {
                 placed
             };
             let tables = self.tables.get(&index).map_or(&[][..], |it| it);
+            let (mut refusals, is_binding) = (self.refusals.against(index, edit), self.refusals.is_binding);
             let placed = match edit {
                 Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
                 Edit::Relocate(edit) => super::relocate::place(page, edit, unit),
                 Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
+                Edit::Quote(quote) if quote.all => {
+                    let mut left = refusals.take().cloned();
+                    let is_skipped = |now: &Page, steps: &[Difference], place: &Span| {
+                        let Some(left) = &mut left else { return false };
+                        let by = left.repeated_by(&now.text, steps, edit).cloned();
+                        by.iter().filter(|_| !is_binding).for_each(|by| self.resolved.warn(by));
+                        let Some(reverted_by) = by.filter(|_| is_binding) else {
+                            left.follow(steps);
+                            return false;
+                        };
+                        let at = retract_text::Size::of(&text[..place.bytes.start]).get(unit);
+                        let text = text[place.bytes.clone()].to_owned();
+                        self.resolved.skipped.push(Skipped { edit: index as u32, at, text, reverted_by });
+                        true
+                    };
+                    let replaced = replace_all(page, quote, unit, is_skipped);
+                    let count = |(placed, own, matches): (_, _, usize)| {
+                        *self.resolved.matches.get_or_insert(0) += matches as u32;
+                        (placed, own)
+                    };
+                    replaced.map(count).map(keep_models)
+                }
                 Edit::Quote(quote) => replace_quote(page, quote, tables, unit).map(keep_models),
                 Edit::Rewrite(rewrite) => replace_whole(page, rewrite, tables, unit).map(keep_models),
                 Edit::Restore(_) => Err(super::restoring::not_alone()),
+                Edit::Noted(_) | Edit::Insisted(_) => unreachable!("the edits are made bare first"),
+            };
+            let unrefused = |placed: Placed| {
+                match refusals.and_then(|it| it.repeated_by(text, &placed.0, edit)) {
+                    Some(by) if is_binding => return Err(refused::refusal(by)),
+                    Some(by) => self.resolved.warn(by),
+                    None => {}
+                }
+                Ok(placed)
             };
             let (differences, named) =
-                placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+                placed.and_then(unrefused).map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+            self.refusals.follow(&differences);
             let next = page.after(&differences);
             let after = &next.text;
             let named_part = named.first().map(|(_, stretch)| stretch);
@@ -202,10 +265,13 @@ impl Resolver {
                 (Edit::AddClause(_), _) => true,
                 _ if self.resolved.is_restyled => true,
                 (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, after, clause, &rewrite.text),
+                // Its writer cannot know where the matches were.
+                (Edit::Quote(Quote { all: true, .. }), _) => true,
                 (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, after, found, &quote.replace),
                 _ => false,
             };
             self.renumbering.iter_mut().for_each(|renumbering| renumbering.note(&differences));
+            self.resolved.first_steps.push(self.resolved.differences.len());
             self.resolved.add(index, (differences, named), matches!(edit, Edit::Splice(_)));
             (self.done, self.page) = (index + 1, next);
             self.page.follow_models(&modelled);
@@ -236,6 +302,7 @@ pub fn named_by(edit: &Edit) -> Vec<(Option<&str>, Option<&str>)> {
             all.map(|named| (named.clause.as_deref(), named.find.as_deref())).collect()
         }
         Edit::Splice(_) | Edit::Move(_) | Edit::Restore(_) => Vec::new(),
+        Edit::Noted(_) | Edit::Insisted(_) => named_by(edit.bare()),
     }
 }
 
@@ -252,6 +319,7 @@ pub fn new_bytes(edit: &Edit) -> usize {
         Edit::Rewrite(rewrite) => rewrite.text.len(),
         Edit::AddClause(edit) => edit.add_clause.text.len(),
         Edit::Move(_) | Edit::Relocate(_) | Edit::Restore(_) => 0,
+        Edit::Noted(_) | Edit::Insisted(_) => new_bytes(edit.bare()),
     }
 }
 
@@ -265,9 +333,13 @@ pub fn quoted(passage: &Span, clause: Option<&String>) -> Vec<(Naming, Range<usi
 }
 
 pub fn find_quote(page: &Page, quote: &str, clause: Option<&str>, unit: Unit) -> Result<Span> {
+    Ok(find_places(page, quote, clause, Wanted::One, unit)?.remove(0))
+}
+
+pub fn find_places(page: &Page, quote: &str, clause: Option<&str>, wanted: Wanted, unit: Unit) -> Result<Vec<Span>> {
     let span = |name| Ok(find_clause_to_write(&page.text, &page.outline(), name, unit)?.span.clone());
     let within: Result<Option<Span>> = clause.map(span).transpose();
-    page.find_quote(quote, within?.as_ref()).map_err(|error| quote_failure(page, error, unit))
+    page.find_places(quote, within?.as_ref(), wanted).map_err(|error| quote_failure(page, error, unit))
 }
 
 fn replace_quote(page: &Page, quote: &Quote, tables: &[Table], unit: Unit) -> Result<(Placed, Vec<Modelled>)> {
@@ -374,7 +446,7 @@ mod tests {
     use super::*;
 
     fn quote(find: &str, replace: &str) -> Edit {
-        Edit::Quote(Quote { find: find.into(), replace: replace.into(), clause: None })
+        Edit::Quote(Quote::new(find, replace))
     }
 
     fn resolve(text: String, edits: &[Edit], unit: Unit) -> Result<Resolved> {

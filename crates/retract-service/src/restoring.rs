@@ -11,6 +11,7 @@ use super::edits::{Outcome, reply};
 use super::extract::{Reply, parse_run};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::once::Keyed;
 use super::{reading, reverts, rights, sweeps, taken_back, versions};
 
 /// Someone who has typed nothing for so long is not in the middle of a word.
@@ -51,10 +52,8 @@ pub async fn restore(
     let [leave, decided] =
         handle.read(|it| leaving(it, &whole, asked.leave.as_deref(), handle.caller.author())).await?;
     let (restore, unasked) = (Restore { leave, ..whole.clone() }, Restore { leave: decided, ..whole });
-    let outcome = match handle.earlier_copy(key, wait).await? {
-        Some(first) => Outcome::repeat(first),
-        None => write(handle, [&restore, &unasked], key).await?,
-    };
+    let write = write(handle, [&restore, &unasked], key);
+    let outcome = handle.once(Keyed::Copied(key), wait, write).await?.or_repeat(Outcome::repeat);
     let Reply(status, receipt) = reply(handle, Outcome { is_copied: key.is_some(), ..outcome }, None, wait).await?;
     let revert = parse_run(&receipt.run)?;
     let run = run.unwrap_or(revert).to_string();
@@ -66,7 +65,7 @@ pub async fn restore(
 /// Others' work that a restore by `author` would cut short.
 pub fn under_way(document: &Document, restore: &Restore, author: &str) -> Result<Vec<UnderWay>> {
     let mut all = document.under_way(restore)?;
-    all.retain(|it| document.signature(it.run).is_some_and(|by| by.author != author));
+    all.retain(|it| document.signature(it.run).is_some_and(|by| !retract_prose::is_same_name(&by.author, author)));
     Ok(all)
 }
 
@@ -107,7 +106,7 @@ async fn write(handle: &Handle, [restore, unasked]: [&Restore; 2], key: Option<K
 /// The base may lie between two keys of a colleague's, which only the next one shows.
 async fn await_pause(handle: &Handle, restore: &Restore) -> Result<()> {
     let may_be_typing = |document: &mut Document| {
-        let is_others = |&run: &RunId| document.signature(run).is_some_and(|it| it.author != handle.caller.author());
+        let is_others = |&run: &RunId| document.signature(run).is_some_and(|it| !handle.caller.is(&it.author));
         Ok(document.work_under(restore)?.into_iter().filter(is_others).any(|run| document.check_open(run).is_ok()))
     };
     if handle.read(may_be_typing).await? {
@@ -142,17 +141,27 @@ fn permitted(handle: &Handle, document: &Document, [restore, unasked]: [&Restore
 /// Ctrl-Z or redo of one's own restore. A redo only cancels its author's undos, so it lifts nobody's revert, even in a race.
 pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<Key>, wait: u64) -> Result<Outcome> {
     let look = |document: &mut Document| {
-        if document.signature(restore.run).is_none_or(|it| it.author != handle.caller.author()) {
+        if document.signature(restore.run).is_none_or(|it| !handle.caller.is(&it.author)) {
             return Err(Failure::new(Code::Forbidden, "only one's own restore can be undone this way"));
         }
         let holders = document.holders_of(restore.run).into_iter().filter_map(|step| document.revert_info(step));
-        let own = holders.filter(|it| it.undoes.is_some() && it.signature.author == handle.caller.author());
+        let own = holders.filter(|it| it.undoes.is_some() && handle.caller.is(&it.signature.author));
         Ok((sweeps::last_toggle(document, restore.run)?.0, Vec::from_iter(own.map(|undo| undo.revert))))
     };
     let (latest, undos) = handle.read(look).await?;
-    if let Some(first) = handle.earlier_copy(key, wait).await? {
-        return Ok(Outcome::repeat(first));
-    }
+    let write = write_toggle(handle, restore.run, (latest, &undos), redo, key, wait);
+    Ok(handle.once(Keyed::Copied(key), wait, write).await?.or_repeat(Outcome::repeat))
+}
+
+/// `undos` are the caller's that hold the restore back, and `latest` is the last step about it.
+async fn write_toggle(
+    handle: &Handle,
+    restore: RunId,
+    (latest, undos): (ChangeId, &[RunId]),
+    redo: bool,
+    key: Option<Key>,
+    wait: u64,
+) -> Result<Outcome> {
     if undos.is_empty() == redo {
         // The key alone is stored, or a retry would reverse what has been decided since.
         let store = |node: &mut Node, now| {
@@ -161,7 +170,7 @@ pub async fn toggle(handle: &Handle, restore: ChangeId, redo: bool, key: Option<
         };
         return Ok(Outcome::repeat(if key.is_some() { handle.with(store).await? } else { latest }));
     }
-    let (&last, others) = undos.split_last().unwrap_or((&restore.run, &[]));
+    let (&last, others) = undos.split_last().unwrap_or((&restore, &[]));
     for &undo in others {
         reverts::write_undo(handle, (undo, true), "", None, wait).await?;
     }

@@ -6,7 +6,7 @@ use retract_api::{
     Choice, Effect, Kept, Page, Report, ReportQuery, RevertList, RevertReply, RevertRequest, State, Tally, UndoRevert,
 };
 use retract_sync::{
-    AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undo_request, undone_with,
+    AuthorWork, Deed, DocId, Need, Node, Outcome, PeerId, RevertScope, Time, companions, lifted_by, undo_request,
 };
 use retract_text::{
     AnchorRange, ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version,
@@ -20,6 +20,7 @@ use super::extract::{
 };
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::once::{Keyed, Once};
 use super::reading::Outlined;
 use super::views::{self, Side, Text};
 use super::word::Source;
@@ -33,7 +34,7 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
     let deletes = request.choices.values().chain([&request.contested]).any(|choice| *choice == Choice::Original);
     if !request.dry_run {
-        handle.caller.require_writer()?;
+        handle.require(Deed::TakeBack)?;
         deletes.then(|| rights::require_deleting_corrections(&handle.caller)).transpose()?;
     }
     if deletes {
@@ -59,13 +60,19 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
         };
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
-    let content =
-        RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
+    let content = RevertRequest {
+        key: None,
+        wait_ms: None,
+        previewed: None,
+        unit: Default::default(),
+        skip_report: false,
+        ..request.clone()
+    };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let first = handle.earlier_copy(key, wait).await?;
-    let change = match first {
-        Some(first) => Some(first),
-        None => write(&handle, &request, (choices.clone(), previewed.as_ref()), key).await?,
+    let write = write(&handle, &request, (choices.clone(), previewed.as_ref()), key);
+    let (first, change) = match handle.once(Keyed::Copied(key), wait, write).await? {
+        Once::Repeat(first) => (Some(first), Some(first)),
+        Once::New(change) => (None, change),
     };
     let mut unreachable: Vec<String> = unreachable();
     if let Some(first) = first.filter(|_| by_author)
@@ -76,7 +83,9 @@ pub async fn revert(mut handle: Handle, Body(request): Body<RevertRequest>) -> R
     }
     let Reply(status, reply) = match change {
         None => Reply::ok(nothing_selected(&handle).await?),
-        Some(change) => receipt(&handle, change, (previewed, Some(choices)), unit, wait).await,
+        Some(change) => {
+            receipt(&handle, change, (!request.skip_report).then_some((previewed, Some(choices))), unit, wait).await
+        }
     }?;
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
@@ -104,25 +113,17 @@ async fn write(
     (choices, previewed): (Choices, Option<&Version>),
     key: Option<Key>,
 ) -> Result<Option<ChangeId>> {
-    let selected = async {
-        let since = handle.api.core.with(|node, _| node.moment());
-        let (target, clause) = target(handle, request).await?;
-        let choices = Choices { clause, ..choices };
-        let selection = select(handle, target, choices.clone(), wait_ms(request.wait_ms)).await?;
-        let choices = match &selection {
-            Some(selection) => permitted(handle, selection, choices).await?,
-            None => choices,
-        };
-        if let Some(key) = key.filter(|_| request.author.is_some()) {
-            handle.guard_selection(key, since).await?;
-        }
-        Ok((selection, choices))
+    let since = handle.api.core.with(|node, _| node.moment());
+    let (target, clause) = target(handle, request).await?;
+    let choices = Choices { clause, ..choices };
+    let selection = select(handle, target, choices.clone(), wait_ms(request.wait_ms)).await?;
+    let choices = match &selection {
+        Some(selection) => permitted(handle, selection, choices).await?,
+        None => choices,
     };
-    let (selection, choices) = match selected.await {
-        Ok(selected) => selected,
-        // The first copy may have arrived meanwhile.
-        Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
-    };
+    if let Some(key) = key.filter(|_| request.author.is_some()) {
+        handle.guard_selection(key, since).await?;
+    }
     let mut is_streaming = false;
     if let (Some(selection @ Selection::Passages { run, .. }), Some(previewed)) = (&selection, previewed) {
         // The preview may have been made on a peer that was a moment ahead.
@@ -152,25 +153,22 @@ async fn write_selected(
 ) -> Result<Option<ChangeId>> {
     // An agent may stream on until the very write, so this is asked again there.
     let to_its_end = |document: &mut Document| match (&selection, previewed) {
-        (Some(named), Some(previewed)) => Ok(document.with_rest_of_stream(named, previewed)?.or(selection.clone())),
+        (Some(named), Some(previewed)) => {
+            document.with_rest_of_stream(named, previewed).map(|it| it.or(selection.clone()))
+        }
         _ => Ok(selection.clone()),
     };
-    if let Some(selection) = &handle.read(to_its_end).await?
-        && let Some(made) = make_if_slow(handle, selection, &choices, reason, key).await?
-    {
-        return Ok(Some(made));
-    }
-    let write = |node: &mut Node, now| {
-        let selection = node.read(now, handle.doc, to_its_end)??;
-        let signature = node.sign(now, &handle.caller.writer(), reason);
-        let make = |document: &mut Document| match &selection {
-            Some(selection) => document.revert_with(selection, &choices, &signature, key),
-            // The key alone is stored, or a retry would take back the runs begun since.
-            None => document.set_attributes(&[], &signature, key),
-        };
-        Ok((selection.is_some() || key.is_some()).then(|| node.write_revert(now, handle.doc, make)).transpose()?)
+    let prepare = |node: &mut Node, now| {
+        let (selection, choices) = (node.read(now, handle.doc, to_its_end)??, choices.clone());
+        Ok((selection.is_some() || key.is_some()).then_some(move |document: &mut Document, by: &Signature| {
+            match &selection {
+                Some(selection) => document.revert_with(selection, &choices, by, key),
+                // The key alone is stored, or a retry would take back the runs begun since.
+                None => document.set_attributes(&[], by, key),
+            }
+        }))
     };
-    handle.with(write).await
+    write_step(handle, (reason, key), prepare).await
 }
 
 /// Refuses what the caller may not take back, or has not seen. Choices that delete nobody's words now get the present
@@ -204,30 +202,47 @@ fn runs_of(selection: &Selection) -> Vec<RunId> {
     }
 }
 
-/// Makes a revert on a copy, if working out its repairs and choices would hold up typing.
-pub async fn make_if_slow(
+/// Writes a revert or an undo as `prepare` says, if at all. That is done in the same moment, unless planning it would hold up
+/// typing. Then it is made on a copy.
+async fn write_step<M>(
     handle: &Handle,
-    selection: &Selection,
-    choices: &Choices,
-    reason: &str,
-    key: Option<Key>,
-) -> Result<Option<ChangeId>> {
-    if !handle.is_slow(|document: &mut Document| document.try_planning(selection, choices)).await? {
-        return Ok(None);
+    (reason, key): (&str, Option<Key>),
+    prepare: impl FnOnce(&mut Node, Time) -> Result<Option<M>>,
+) -> Result<Option<ChangeId>>
+where
+    M: Fn(&mut Document, &Signature) -> Result<Written, retract_text::Error> + Send + 'static,
+{
+    let write = |node: &mut Node, now| {
+        let Some(make) = prepare(node, now)? else { return Ok(None) };
+        let signature = node.sign(now, &handle.caller.writer(), reason);
+        Ok(Some((write_in_a_hurry(node, now, handle.doc, |it| make(it, &signature))?, make, signature)))
+    };
+    match handle.with(write).await? {
+        Some((None, make, signature)) => write_on_copy(handle, move |it| make(it, &signature), key).await.map(Some),
+        made => Ok(made.and_then(|(change, ..)| change)),
     }
-    let (selection, choices) = (selection.clone(), choices.clone());
-    let draft =
-        move |copy: &mut Document, signature: &Signature| copy.revert_with(&selection, &choices, signature, key);
-    handle.adopt(draft_on_copy(handle, reason, draft).await?, key).await.map(Some)
 }
 
-async fn draft_on_copy(
+/// `None` if nothing was written, since planning it takes long.
+pub fn write_in_a_hurry(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+) -> Result<Option<ChangeId>> {
+    node.read(now, doc, crate::word::learn_edges)??;
+    match node.write_revert(now, doc, |document| document.in_a_hurry(make)) {
+        Err(retract_sync::Error::Text(retract_text::Error::Lengthy)) => Ok(None),
+        written => Ok(Some(written?)),
+    }
+}
+
+pub async fn write_on_copy(
     handle: &Handle,
-    reason: &str,
-    draft: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error> + Send + 'static,
-) -> Result<Written> {
-    let signature = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
-    handle.on_copy(move |copy| Ok(draft(copy, &signature)?)).await
+    make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + Send + 'static,
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    handle.adopt(handle.on_copy(move |copy| Ok(make(copy)?)).await?, key).await
 }
 
 /// The request's one selection, and the stretch of its clause.
@@ -236,7 +251,7 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<(RevertScope
         request;
     let narrowings = [through.is_some(), *include_unseen, passages.is_some(), clause.is_some()];
     let narrowings = narrowings.into_iter().filter(|&given| given).count();
-    let timed = since.is_some() || until.is_some() || request.spare_accepted;
+    let timed = since.is_some() || until.is_some() || request.spare_accepted || request.task.is_some();
     let scope = match (run, first, last, author) {
         (Some(run), None, None, None) if narrowings <= 1 && !timed => {
             let run = parse_run(run)?;
@@ -267,20 +282,22 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<(RevertScope
         }
         (None, None, None, Some(author)) if narrowings == 0 => {
             let (since_ms, until_ms) = parse_period(since.as_ref(), until.as_ref())?;
-            let meant = handle.read(|document| Ok(crate::sharing::check_writer(document, author))).await?;
+            let spelling = handle.read(|document| Ok(crate::sharing::check_writer(document, author))).await?;
             if !request.dry_run {
-                rights::require_taking_back(&handle.caller, meant.as_ref().unwrap_or(author))?;
+                rights::require_taking_back(&handle.caller, author)?;
             }
+            spelling?;
             Ok(RevertScope::Author(AuthorWork {
-                author: meant?,
+                author: author.clone(),
                 since_ms,
                 until_ms,
                 spares_accepted: request.spare_accepted,
+                task: request.task.clone(),
             }))
         }
         _ => Err(Failure::bad(
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
-             {first, last} or {author, since?, until?, spare_accepted?}",
+             {first, last} or {author, since?, until?, task?, spare_accepted?}",
         )),
     };
     Ok((scope?, None))
@@ -416,30 +433,36 @@ fn no_revert(document: &Document) -> RevertReply {
 }
 
 /// The report is made after the wait, so that the change is on its way meanwhile and the reply shows a lost race.
+/// `reported` has what that compares with, if one is wanted.
 async fn receipt(
     handle: &Handle,
     change: ChangeId,
-    (previewed, choices): (Option<Version>, Option<Choices>),
+    reported: Option<(Option<Version>, Option<Choices>)>,
     unit: Unit,
     wait: u64,
 ) -> Result<Reply<RevertReply>> {
     let (change, saved) = handle.saved_copy(change, wait).await?;
     let surely_changed = handle.api.core.peek(|node| node.surely_changed_text(handle.doc, change));
+    let (has_report, (previewed, choices)) = (reported.is_some(), reported.unwrap_or_default());
     let receipt = move |document: &mut Document| {
         if document.revert_info(change.run).is_none() {
             // Nothing was selected, and the change holds only the key.
             return Ok(RevertReply { saved, ..no_revert(document) });
         }
-        let Report { revert, kept, check, spots, mut outvoted, .. } = report_on(document, change.run, unit)?;
+        let Report { revert, kept, check, spots, mut outvoted, .. } =
+            report_on(document, change.run, has_report, unit)?;
         if let Some(choices) = choices.as_ref().filter(|_| outvoted.is_empty()) {
             outvoted = views::outvoted(document, document.overtaken(change.run, choices)?);
         }
         let retract_api::Revert { revert, state, runs, redundant, undone_by, .. } = revert;
         let others = companions(document, change.run);
-        let needs_effect = !surely_changed || previewed.is_some();
+        let is_clear =
+            |version| Ok::<_, Failure>(document.holds(version) && document.is_undisturbed(change.run, version)?);
+        let is_as_previewed = previewed.as_ref().map_or(Ok(true), is_clear)?;
+        let needs_effect = !surely_changed || !is_as_previewed;
         let effect = if needs_effect { document.effect_with(change.run, &others)? } else { Vec::new() };
         let changed = surely_changed || !effect.is_empty();
-        let moved = match &previewed {
+        let moved = match previewed.as_ref().filter(|_| !is_as_previewed) {
             Some(previewed) => {
                 !document.holds(previewed)
                     || moved(&effect, &kept, document.hunks_since(previewed)?, unit)
@@ -465,7 +488,11 @@ async fn receipt(
             ..no_revert(document)
         })
     };
-    Reply::written(saved, handle.review(&[change.run], receipt).await?)
+    let is_at_hand = surely_changed && !has_report;
+    Reply::written(
+        saved,
+        if is_at_hand { handle.read(receipt).await? } else { handle.review(&[change.run], receipt).await? },
+    )
 }
 
 /// Whether the revert did something other than its preview showed. If nobody touched its passages, each of its hunks
@@ -490,7 +517,7 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
     let (revert, wait) = (name.run()?, wait_ms(request.wait_ms));
     let key = handle.caller.key(request.key.as_deref(), &("undo", revert, &request.reason))?;
     let change = write_undo(&handle, (revert, false), &request.reason, key, wait).await?;
-    receipt(&handle, change, (None, None), views::unit(request.unit), wait).await
+    receipt(&handle, change, (!request.skip_report).then_some((None, None)), views::unit(request.unit), wait).await
 }
 
 /// If it `only_cancels`, it lifts no equal revert.
@@ -501,37 +528,26 @@ pub async fn write_undo(
     key: Option<Key>,
     wait: u64,
 ) -> Result<ChangeId> {
-    handle.caller.require_writer()?;
+    handle.require(Deed::TakeBack)?;
     handle.await_run(revert, wait).await?;
-    if let Some(first) = handle.earlier_copy(key, wait).await? {
-        return Ok(first);
-    }
     let check = |document: &mut Document| {
         let is_retry = key.is_some_and(|key| document.written_with(key) != Ok(None));
         if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
     };
-    let plan = |document: &mut Document| document.try_undoing(revert, &undone_with(document, revert));
     let make = move |document: &mut Document, signature: &Signature| match only_cancels {
         true => document.cancel(revert, signature, key),
         false => undo_request(document, revert, signature, key),
     };
-    if handle.is_slow(plan).await? {
-        handle.read(check).await?;
-        return handle.adopt(draft_on_copy(handle, reason, make).await?, key).await;
-    }
-    let undo = |node: &mut Node, now| {
-        let signature = node.sign(now, &handle.caller.writer(), reason);
-        node.read(now, handle.doc, check)??;
-        Ok(node.write_revert(now, handle.doc, |document| make(document, &signature))?)
-    };
-    handle.with(undo).await
+    let prepare = |node: &mut Node, now| node.read(now, handle.doc, check)?.map(|()| Some(make));
+    let write = async { Ok(write_step(handle, (reason, key), prepare).await?.expect("there is something to write")) };
+    Ok(handle.once(Keyed::Copied(key), wait, write).await?.change())
 }
 
 pub async fn report(handle: Handle, name: Name, Params(query): Params<ReportQuery>) -> Result<Reply<Report>> {
     let (id, unit) = (name.run()?, handle.unit);
     handle.await_run(id, wait_ms(None)).await?;
     let report = move |document: &mut Document| {
-        Ok(Report { tally: query.tally.then(|| tally(document, id)).flatten(), ..report_on(document, id, unit)? })
+        Ok(Report { tally: query.tally.then(|| tally(document, id)).flatten(), ..report_on(document, id, true, unit)? })
     };
     Reply::ok(handle.review(&[id], report).await?)
 }
@@ -542,8 +558,9 @@ fn tally(document: &mut Document, revert: RunId) -> Option<Tally> {
     Some(Tally { taken_back, kept })
 }
 
-fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
-    let retract_text::Report { kept, check, spots, outvoted } = document.report(revert)?;
+fn report_on(document: &Document, revert: RunId, is_whole: bool, unit: Unit) -> Result<Report> {
+    let report = is_whole.then(|| document.report(revert)).transpose()?;
+    let retract_text::Report { kept, check, spots, outvoted } = report.unwrap_or_default();
     Ok(Report {
         revert: views::revert(document, revert)?,
         version: document.version().to_string(),

@@ -21,7 +21,7 @@ pub(super) fn require_good_token(api: &Api, caller: &Caller) -> Result<()> {
 /// For taking back any of an author's work, in one document or in all.
 pub fn require_taking_back(caller: &Caller, author: &str) -> Result<()> {
     caller.require_writer()?;
-    if is_reviewer(caller) || author == caller.author() {
+    if is_reviewer(caller) || caller.is(author) {
         return Ok(());
     }
     Err(Failure::new(
@@ -59,7 +59,7 @@ pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> R
 fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo) -> Result<()> {
     // The undo of an undo takes its runs back again.
     undone.undoes.map(|_| require_reverting(caller, document, &undone.runs)).transpose()?;
-    let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| begun.author == caller.author());
+    let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| caller.is(&begun.author));
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
     };

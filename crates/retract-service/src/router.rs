@@ -4,16 +4,18 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{HeaderValue, Method, header};
+use http::{HeaderMap, HeaderValue, Method, header};
 use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::Code;
+use retract_sync::Deed;
 
+use crate::access::Claims;
 use crate::failure::{Failure, Result};
 use crate::host::Task;
 use crate::message::{IntoResponse, Payload, Request, Response};
 use crate::pace::Pace;
-use crate::{Api, Core, guard, routes, steering};
+use crate::{Api, Core, Identity, guard, routes, steering};
 
 /// How long the rest of a refused body is read and thrown away.
 const LINGER: Duration = Duration::from_secs(10);
@@ -24,8 +26,15 @@ const SMALL_REST: u64 = 64 << 10;
 pub(crate) struct Route {
     pub methods: Vec<Method>,
     pub path: &'static str,
+    /// As in the OpenAPI spec.
+    pub name: &'static str,
     pub needs_token: bool,
     pub precedence: Precedence,
+    /// What its caller must be allowed in the document that its path names.
+    pub deed: Deed,
+    /// It needs the register, so a laptop passes it on.
+    pub is_for_servers: bool,
+    pub changes_rights: bool,
     /// The names that its query may have.
     pub query: Vec<String>,
     pub handler: Box<dyn Fn(Api, Parts) -> Task<Result<Response>> + Send + Sync>,
@@ -69,14 +78,25 @@ pub struct Service {
 
 impl Service {
     pub fn new(core: Core) -> Self {
+        Self::paced(Arc::new(Pace::new(core.clock())), core)
+    }
+
+    /// For another lane of this process, on the same clock. An author's limits hold for all lanes together.
+    pub fn for_fellow_lane(&self, core: Core) -> Self {
+        Self::paced(self.api.pace.clone(), core)
+    }
+
+    fn paced(pace: Arc<Pace>, core: Core) -> Self {
         let api = Api {
-            pace: Arc::new(Pace::new(core.clock())),
+            pace,
             texts: Arc::default(),
             shown_lists: Arc::default(),
             lines: Arc::default(),
+            indexing: Arc::default(),
             core,
         };
         crate::sweeps::watch_records(&api);
+        crate::across::indexing::keep_index(&api);
         Self { api, calls: Arc::default() }
     }
 
@@ -105,6 +125,11 @@ impl Service {
         let _call = self.calls.begin();
         let response = guard::guard_mcp(&self.api, parts, &mut body, serve).await.into_response();
         self.finish(response, body, waits_to_send)
+    }
+
+    /// The claims for someone whom the firm's provider vouches for. If it did not, that only goes in the access log.
+    pub async fn sign_in(&self, identity: Result<Identity>, headers: &HeaderMap) -> Result<Claims> {
+        crate::firm::sign_in(&self.api, identity, headers).await
     }
 
     /// Comes before a clean stop, and takes a few seconds at most. The peer has to work on meanwhile.
@@ -137,7 +162,7 @@ impl Service {
             request.extensions.insert(name);
         }
         let mut response = match routes.iter().find(|route| route.methods.contains(&request.method)) {
-            Some(route) if route.needs_token => guard::guard(&self.api, request, body, route).await.into_response(),
+            Some(route) if route.needs_token => guard::guard(&self.api, request, body, route).await,
             Some(route) => (route.handler)(self.api.clone(), request).await.into_response(),
             None => wrong_method(routes),
         };

@@ -31,12 +31,28 @@ pub fn begin(
     })
 }
 
+pub fn check_task(task: &str) -> Result<&str> {
+    check_name("task", task)?;
+    if task.trim().is_empty() { Err(Failure::bad("`task` is empty")) } else { Ok(task) }
+}
+
 pub async fn open(handle: Handle, Body(request): Body<OpenRun>) -> Result<Reply<RunOpened>> {
-    handle.caller.require_writer()?;
     check_name("label", &request.label)?;
-    let key = handle.caller.key(request.key.as_deref(), &("open", &request.label))?;
-    let label = (!request.automatic).then_some(request.label.as_str());
-    let opening = handle.with(|node, now| begin(node, now, handle.doc, &handle.caller.writer(), label, key)).await?;
+    let task = request.task.as_deref().map(check_task).transpose()?;
+    if task.is_some() && request.automatic {
+        return Err(Failure::bad("an `automatic` run has no `task`"));
+    }
+    let call = task.map_or("open".to_owned(), |task| format!("open for {task}"));
+    let key = handle.caller.key(request.key.as_deref(), &(call, &request.label))?;
+    let (label, writer) = ((!request.automatic).then_some(request.label.as_str()), handle.caller.writer());
+    let open = |node: &mut Node, now| match task {
+        Some(task) => {
+            let signature = node.sign(now, &writer, &request.label);
+            Ok(node.write(now, handle.doc, |document| document.open_run_for(Some(task), &signature, key))?)
+        }
+        None => begin(node, now, handle.doc, &writer, label, key),
+    };
+    let opening = handle.with(open).await?;
     let saved = handle.saved(opening, wait_ms(request.wait_ms)).await?;
     let version = handle.read(|document| Ok(document.version().to_string())).await?;
     Reply::created(saved, RunOpened { run: opening.run.to_string(), version, saved })
@@ -81,7 +97,6 @@ pub fn page(
 ) -> Result<(Vec<RunId>, Option<String>)> {
     let limit = page_size(page.limit)?;
     page.author.as_deref().map(crate::sharing::check_author).transpose()?;
-    let author = page.author.as_deref().map(|author| crate::sharing::written_as(document, author));
     let parse = |cursor: &str| -> Option<(u64, RunId)> {
         let (time, run) = cursor.split_once('-')?;
         Some((time.parse().ok()?, run.parse().ok()?))
@@ -95,9 +110,14 @@ pub fn page(
     let mut entries: Vec<(u64, RunId)> = newest_first
         .filter(|run| names.is_some_and(|(least, greatest)| (least..=greatest).contains(run)))
         .filter_map(|run| Some((document.signature(run)?, run)))
-        .filter(|(signature, _)| author.as_ref().is_none_or(|author| *author == signature.author))
+        .filter(|(signature, _)| {
+            page.author.as_ref().is_none_or(|it| retract_prose::is_same_name(it, &signature.author))
+        })
         .filter(|(signature, run)| {
             page.kind.is_none_or(|kind| kind == crate::word::kind_of(document, *run, signature).0)
+        })
+        .filter(|(_, run)| {
+            page.task.is_none() || page.task.as_deref() == document.attribute_of(*run, retract_text::TASK)
         })
         .map(|(signature, run)| (signature.time_ms, run))
         .skip_while(|entry| cursor.is_some_and(|cursor| *entry >= cursor))
@@ -110,9 +130,15 @@ pub fn page(
 }
 
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RunList>> {
-    let list = handle.read(|document| {
-        let (runs, next) = page(document, document.runs().rev().map(|(run, _)| run), &query)?;
-        Ok(RunList { runs: views::runs(document, runs)?, next })
+    let list = handle.with(|node, now| {
+        let waiting =
+            query.waiting.then(|| node.waiting(now, handle.doc)).map(|it| it.into_iter().flat_map(|it| &it.runs));
+        let waiting = waiting.map(|runs| Vec::from_iter(runs.map(|it| it.run)));
+        let is_wanted = |run: &RunId| waiting.as_ref().is_none_or(|all| all.binary_search(run).is_ok());
+        node.read(now, handle.doc, |document| {
+            let (runs, next) = page(document, document.runs().rev().map(|(run, _)| run).filter(is_wanted), &query)?;
+            Ok(RunList { runs: views::runs(document, runs)?, next })
+        })?
     });
     Reply::ok(list.await?)
 }
@@ -126,9 +152,13 @@ pub async fn read(handle: Handle, name: Name) -> Result<Reply<Run>> {
 pub async fn passages(handle: Handle, name: Name) -> Result<Reply<Redline>> {
     let (run, unit) = (name.run()?, handle.unit);
     handle.await_run(run, wait_ms(None)).await?;
-    let redline = move |document: &mut Document| Ok((views::run(document, run)?, document.redline_with_restores(run)?));
-    Outlined::review(&handle, run, redline, move |Outlined { version, text, outline }, (run, passages)| {
-        let passages = text.passages(passages, &outline, unit);
+    let redline = move |document: &mut Document| {
+        let (about, passages) = (views::run(document, run)?, document.redline_with_restores(run)?);
+        Ok((about, document.notes_of(run, &passages), passages))
+    };
+    Outlined::review(&handle, run, redline, move |Outlined { version, text, outline }, (run, notes, passages)| {
+        let mut passages = text.passages(passages, &outline, unit);
+        passages.iter_mut().zip(notes).for_each(|(passage, notes)| passage.notes = notes);
         Reply::ok(Redline { version, run, passages })
     })
     .await

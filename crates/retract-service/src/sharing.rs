@@ -12,8 +12,8 @@ use super::cluster::survey;
 use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::once::{Keyed, Once};
 use super::{Api, shown_lists, views};
-use crate::access::Kind;
 
 /// What people put between names. A name may hold one too, as in `Smith, Jo`.
 const SEPARATORS: [char; 6] = [',', ';', '\t', '，', '；', '、'];
@@ -21,30 +21,36 @@ const SEPARATORS: [char; 6] = [',', ';', '\t', '，', '；', '、'];
 /// A page of history ends with the change that takes it past this many names.
 const PAGE_NAMES: usize = 10_000;
 
-/// The names to store, in order, the caller's among them so that nobody locks themselves out.
+/// The names to store, in order, the caller's among them so that nobody locks themselves out. An agent gets in by
+/// the name of whom it works for: its own would outlast that person's removal.
 pub fn listed(caller: &Caller, authors: Option<Vec<String>>) -> Result<Option<Vec<String>>> {
-    authors.map(|authors| tidied(authors, Some(caller.author()))).transpose()
+    authors.map(|authors| tidied(authors, &[caller.0.person()])).transpose()
 }
 
-fn tidied(mut authors: Vec<String>, also: Option<&str>) -> Result<Vec<String>> {
-    if authors.len() > limits::READERS {
-        return Err(Failure::new(Code::TooLarge, format!("a document may name {} authors", limits::READERS)));
-    }
-    if bytes_of(&authors) > limits::READER_BYTES {
-        let message = format!("the names in `authors` may take {} KiB", limits::READER_BYTES >> 10);
-        return Err(Failure::new(Code::TooLarge, message));
-    }
-    authors.extend(also.map(str::to_owned));
-    for author in &mut authors {
-        check_name("authors", author)?;
-        *author = author.trim().to_owned();
-        if author.is_empty() || author.contains(['\n', '\r']) {
-            return Err(Failure::bad("each of `authors` must be one name on one line"));
-        }
-    }
+fn tidied(authors: Vec<String>, also: &[&str]) -> Result<Vec<String>> {
+    let mut authors = trimmed("authors", authors)?;
+    authors.extend(also.iter().map(|name| name.trim().to_owned()));
     authors.sort();
     authors.dedup();
     Ok(authors)
+}
+
+/// The names in a field of a request, if they are few enough and each is one line.
+pub(super) fn trimmed(field: &str, names: Vec<String>) -> Result<Vec<String>> {
+    if names.len() > limits::READERS {
+        return Err(Failure::new(Code::TooLarge, format!("`{field}` may hold {} names", limits::READERS)));
+    }
+    if bytes_of(&names) > limits::READER_BYTES {
+        let message = format!("the names in `{field}` may take {} KiB", limits::READER_BYTES >> 10);
+        return Err(Failure::new(Code::TooLarge, message));
+    }
+    let trim = |name: String| match (check_name(field, &name)?, name.trim()) {
+        (_, name) if name.is_empty() || name.contains(['\n', '\r']) => {
+            Err(Failure::bad(format!("each of `{field}` must be one name on one line")))
+        }
+        (_, name) => Ok(name.to_owned()),
+    };
+    names.into_iter().map(trim).collect()
 }
 
 /// What a request to share asks for. Its names are in order.
@@ -59,8 +65,8 @@ enum Wanted {
 
 impl Wanted {
     fn new(caller: &Caller, Share { authors, add, remove, .. }: Share) -> Result<Self> {
-        let (add, remove) = (tidied(add, None)?, tidied(remove, None)?);
-        if let Some(name) = remove.iter().find(|name| *name == caller.author() || add.binary_search(name).is_ok()) {
+        let (add, remove) = (tidied(add, &[])?, tidied(remove, &[])?);
+        if let Some(name) = remove.iter().find(|name| caller.is(name) || add.binary_search(name).is_ok()) {
             return Err(Failure::bad(format!("you cannot remove yourself, nor a name that you also add: {name:?}")));
         }
         match (authors, add.is_empty() && remove.is_empty()) {
@@ -105,11 +111,11 @@ impl Wanted {
                     return conflict(format!("{name:?} has never been on this document's list; names must be exact"));
                 }
                 let remove = BTreeSet::from_iter(remove.iter().map(|name| name_key(name)));
-                authors.retain(|name| name == caller || !remove.contains(&name_key(name)));
+                authors.retain(|name| is_same_name(name, caller) || !remove.contains(&name_key(name)));
                 authors.extend(
                     add.iter().filter(|name| authors.binary_search(name).is_err()).cloned().collect::<Vec<_>>(),
                 );
-                tidied(authors, None).map(Some)
+                tidied(authors, &[]).map(Some)
             }
         }
     }
@@ -127,7 +133,7 @@ pub(super) async fn check_names(api: &Api, caller: &Caller, names: &[String]) ->
 }
 
 /// The names that nobody bears, and what is wrong with the first that is meant for someone who exists.
-async fn look_up(api: &Api, caller: &Caller, names: &[String]) -> Result<(Vec<String>, Option<Failure>)> {
+pub(super) async fn look_up(api: &Api, caller: &Caller, names: &[String]) -> Result<(Vec<String>, Option<Failure>)> {
     let is_new_here = |node: &Node, name: &String| name != caller.author() && !node.has_seen_bearer(name);
     let mut unknown: Vec<String> =
         api.core.peek(|node| names.iter().filter(|it| is_new_here(node, it)).cloned().collect());
@@ -158,8 +164,7 @@ pub(super) fn check_author(author: &str) -> Result<()> {
     if fold_name(author).is_empty() { Err(Failure::bad("`author` is empty")) } else { Ok(()) }
 }
 
-/// The author whom a request means: the one with these very characters, or else the only one whose letters are just encoded
-/// differently. Rights are checked against that, so nobody gains any by it.
+/// The author whom a request means, in the encoding that they write in. A release before this one finds no other.
 fn meant<'a>(typed: &'a str, known: impl Iterator<Item = &'a str>) -> String {
     let alike = BTreeSet::from_iter(known.filter(|name| is_same_name(name, typed)));
     alike.first().filter(|_| alike.len() == 1).map_or(typed, |name| name).to_owned()
@@ -179,44 +184,35 @@ fn writers(document: &Document) -> impl Iterator<Item = &str> {
     all.filter_map(|run| Some(document.signature(run)?.author.as_str()))
 }
 
-/// The one that is [`meant`] among a document's writers.
-pub(super) fn written_as(document: &Document, author: &str) -> String {
-    if author.is_ascii() { author.to_owned() } else { meant(author, writers(document)) }
-}
-
-/// The same, which refuses an author who has written there only in another case or spacing.
-pub(super) fn check_writer(document: &Document, author: &str) -> Result<String> {
+/// Refuses an author who has written in a document only in another case or spacing.
+pub(super) fn check_writer(document: &Document, author: &str) -> Result<()> {
     check_author(author)?;
-    let (author, writers) = (&*written_as(document, author), BTreeSet::from_iter(writers(document)));
-    let folded = fold_name(author);
-    let other = writers.iter().find(|name| fold_name(name) == folded).filter(|_| !writers.contains(author));
-    other.map_or(Ok(author.to_owned()), |spelling| Err(misspelt(author, spelling)))
+    let (writers, folded) = (BTreeSet::from_iter(writers(document)), fold_name(author));
+    let has_written = writers.iter().any(|name| is_same_name(name, author));
+    let other = writers.iter().find(|name| fold_name(name) == folded).filter(|_| !has_written);
+    other.map_or(Ok(()), |spelling| Err(misspelt(author, spelling)))
 }
 
 pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Shared>> {
-    if handle.caller.0.kind == Kind::Agent {
-        return Err(Failure::new(Code::Forbidden, "an agent may not change who can open a document"));
-    }
-    handle.caller.require_writer()?;
     let (wanted, wait) = (Wanted::new(&handle.caller, request.clone())?, wait_ms(request.wait_ms));
     let key = handle.caller.key(request.key.as_deref(), &("share", wanted.content()))?;
     // The change is the difference from this copy, so a name that only another replica has would not be removed.
     handle.request(Need::CaughtUp { doc: handle.doc }, wait).await?;
-    let unknown = match handle.earlier_try(key, wait).await? {
-        Some(first) => {
+    let write = async {
+        let before = handle.with(|node, _| Ok(views::readers(node, handle.doc).unwrap_or_default())).await?;
+        let added: Vec<_> = wanted.admitted().iter().filter(|it| before.binary_search(it).is_err()).cloned().collect();
+        let unknown = check_names(&handle.api, &handle.caller, &added).await?;
+        let turn = handle.line_up("").await;
+        let made = handle.with(|node, now| write(node, now, &handle, &wanted, request.seen.as_deref(), key)).await?;
+        Ok((handle.conclude(made, wait).await?, unknown, turn))
+    };
+    let (change, unknown, turn) = match handle.once(Keyed::Agreed(key), wait, write).await? {
+        Once::New(written) => written,
+        Once::Repeat(first) => {
             let added = handle.read(|document| Ok(added_by(document, first))).await?;
-            look_up(&handle.api, &handle.caller, &added).await?.0
-        }
-        None => {
-            let before = handle.with(|node, _| Ok(views::readers(node, handle.doc).unwrap_or_default())).await?;
-            let added: Vec<_> =
-                wanted.admitted().iter().filter(|it| before.binary_search(it).is_err()).cloned().collect();
-            check_names(&handle.api, &handle.caller, &added).await?
+            (first, look_up(&handle.api, &handle.caller, &added).await?.0, handle.line_up("").await)
         }
     };
-    let turn = handle.line_up("").await;
-    let made = handle.with(|node, now| write(node, now, &handle, &wanted, request.seen.as_deref(), key)).await?;
-    let change = handle.conclude(made, wait).await?;
     let access = handle.api.core.with(|node, now| node.read(now, handle.doc, |document| Access::of(document)))?;
     drop(turn);
     let (saved, version) = (handle.saved(change, wait).await?, Version::from(change).to_string());
@@ -300,14 +296,14 @@ fn check_room(document: &Document, change: &AccessChange) -> Result<()> {
 }
 
 /// The import has no time, so it is the first run.
-fn creator(document: &Document) -> Option<(&str, AuthorKind)> {
+pub(super) fn creator(document: &Document) -> Option<(&str, AuthorKind)> {
     document.runs().next().map(|(_, import)| (import.author.as_str(), import.kind))
 }
 
 /// People may shut out an agent that made a document, since it cannot look after the list itself.
 fn check_creator(document: &Document, change: &AccessChange) -> Result<()> {
     let Some((creator, kind)) = creator(document) else { return Ok(()) };
-    let holds = |names: &[String]| names.iter().any(|name| name == creator);
+    let holds = |names: &[String]| names.iter().any(|name| is_same_name(name, creator));
     let shuts_out = holds(&change.removed) || (change.action == AccessAction::Restrict && !holds(&change.added));
     if shuts_out && kind != AuthorKind::Agent && !change.by_admin {
         let message = format!("{creator} created this document, so only an admin can shut them out; list them too");
@@ -332,8 +328,10 @@ pub async fn read(handle: Handle, Params(query): Params<ReadAccess>) -> Result<R
     }
     let authors = access.authors();
     shown_lists::note(&handle, authors.as_deref());
+    let matters = handle.with(|node, _| Ok(views::matters(node, handle.doc))).await?;
     Reply::ok(api::Access {
         authors,
+        matters,
         revision: access.revision(),
         creator: creator.unwrap_or_default(),
         initial: access.initial().map(<[String]>::to_vec),

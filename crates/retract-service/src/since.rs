@@ -247,7 +247,7 @@ mod tests {
     use crate::resolve::Resolver;
 
     fn quote(find: &str, replace: &str) -> Edit {
-        Edit::Quote(Quote { find: find.into(), replace: replace.into(), clause: None })
+        Edit::Quote(Quote::new(find, replace))
     }
 
     fn hunk(at: u32, removed: &str, inserted: &str) -> Hunk {

@@ -2,6 +2,7 @@
 
 use http::Method;
 use retract_api::{ErrorReply, Read};
+use retract_sync::Deed;
 use serde_json::{Map, Value, json};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,9 +22,10 @@ struct Call {
 
 impl Table {
     /// Adds a call. The methods below describe the call that was added last.
-    pub(super) fn call<T>(&mut self, line: &'static str, id: &str, handler: impl Handler<T>) -> &mut Self {
+    pub(super) fn call<T>(&mut self, line: &'static str, id: &'static str, handler: impl Handler<T>) -> &mut Self {
         let (method, path) = line.split_once(' ').expect("a line is a method and a path");
         let method: Method = method.parse().expect("a line starts with a method");
+        let deed = if method == Method::GET { Deed::Read } else { Deed::Edit };
         let methods = if method == Method::GET { vec![method, Method::HEAD] } else { vec![method] };
         let handler = Box::new(move |api, parts| handler.call(api, parts));
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
@@ -36,7 +38,19 @@ impl Table {
         let for_document =
             ["after", "wait_ms", "unit", "resent", "alone"].into_iter().filter(|_| path.contains("{doc}"));
         let query = ["stale"].into_iter().chain(for_document).map(str::to_owned).collect();
-        let route = Route { methods, path, handler, needs_token: true, precedence: Precedence::Usual, query };
+        let (is_for_servers, changes_rights) = (false, false);
+        let route = Route {
+            methods,
+            path,
+            name: id,
+            is_for_servers,
+            changes_rights,
+            handler,
+            needs_token: true,
+            precedence: Precedence::Usual,
+            deed,
+            query,
+        };
         self.calls.push(Call { route, operation });
         if line.starts_with("GET /v1/docs/") && !line.ends_with("/live") { self.query::<Read>() } else { self }
     }
@@ -44,6 +58,11 @@ impl Table {
     pub fn about(&mut self, summary: &str) -> &mut Self {
         self.last().operation["summary"] = summary.into();
         self
+    }
+
+    /// Leaves the call out of the spec, since only peers make it.
+    pub fn unlisted(&mut self) {
+        self.last().operation = Value::Null;
     }
 
     pub fn without_token(&mut self) -> &mut Self {
@@ -54,6 +73,23 @@ impl Table {
 
     pub(super) fn goes(&mut self, precedence: Precedence) -> &mut Self {
         self.last().route.precedence = precedence;
+        self
+    }
+
+    /// For a call on a document that is neither a GET that reads nor another that edits.
+    pub(super) fn needs(&mut self, deed: Deed) -> &mut Self {
+        self.last().route.deed = deed;
+        self
+    }
+
+    pub(super) fn on_a_server(&mut self) -> &mut Self {
+        self.last().route.is_for_servers = true;
+        self
+    }
+
+    /// Each such call gets a line of its own in the access log.
+    pub(super) fn changes_rights(&mut self) -> &mut Self {
+        self.last().route.changes_rights = true;
         self
     }
 
@@ -95,9 +131,14 @@ impl Table {
         self.calls.into_iter().map(|call| call.route).collect()
     }
 
-    pub fn into_spec(self) -> Value {
+    pub fn into_spec(mut self) -> Value {
+        // An edit with `again` fits two forms, which the derived `oneOf` would forbid.
+        if let Some(edit) = self.schemas.get_mut("Edit").and_then(Value::as_object_mut) {
+            let forms = edit.remove("oneOf").expect("an edit has forms");
+            edit.insert("anyOf".into(), forms);
+        }
         let mut paths = json!({});
-        for call in self.calls {
+        for call in self.calls.into_iter().filter(|call| !call.operation.is_null()) {
             paths[call.route.path][call.route.methods[0].as_str().to_ascii_lowercase()] = call.operation;
         }
         json!({

@@ -1,4 +1,4 @@
-//! A server that is catching up or leaving hands its clients on to fitter ones. If it knows none, it keeps them.
+//! A server that is catching up, sick or leaving hands its clients on to fitter ones. If it knows none, it keeps them.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -26,6 +26,8 @@ const MOST_GAPS: usize = 500;
 /// A client goes back when its peer has been fit for a random time within these, so that a crowd spreads out, and none goes
 /// to a peer that keeps crashing.
 const RETURN_AFTER_MS: Range<u64> = 3_000..10_000;
+/// How long a peer may take to hear from another machine, before it refuses a client that wants one that is well.
+const SHOWING_WELL: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Counts the calls that are being answered.
@@ -70,17 +72,22 @@ pub(crate) fn turn_hello_away(node: &Node, doc: DocId, hello: &Hello) -> Option<
     is_unfit.then(|| named(node, &at_other_urls(node, node.fit_homes(doc))))?.map(PeerMessage::Elsewhere)
 }
 
-/// For the reply of a peer that is leaving. The client of a call that was passed on is not this peer's.
+pub(crate) async fn check_well(core: &Core) -> Result<(), Failure> {
+    let shown = core.until(SHOWING_WELL, Node::is_shown_well).await;
+    shown.ok_or_else(|| Failure::new(Code::Unavailable, "this peer is not well either"))
+}
+
+/// For the reply of a peer that is sick or leaving. The client of a call that was passed on is not this peer's.
 pub(crate) fn advice(core: &Core, request: &Parts) -> Option<HeaderValue> {
     core.peek(|node| {
-        (node.is_leaving() && request.extensions.get::<Forwarded>().is_none()).then_some(())?;
+        ((node.is_leaving() || node.is_sick()) && request.extensions.get::<Forwarded>().is_none()).then_some(())?;
         let homes = doc_of(request).map(|doc| node.fit_homes(doc)).filter(|homes| !homes.is_empty());
-        urls(node, &at_other_urls(node, homes.unwrap_or_else(|| node.fit_servers())))
+        urls(node, &at_other_urls(node, homes.or_else(|| node.is_leaving().then(|| node.fit_servers()))?))
     })
 }
 
 fn doc_of(request: &Parts) -> Option<DocId> {
-    relay::split_path(request.uri.path())?.0.ok()
+    relay::doc_in(request.uri.path())
 }
 
 /// Behind a load balancer, a client has no way to choose.
@@ -104,6 +111,20 @@ fn named(node: &Node, peers: &[PeerId]) -> Option<Elsewhere> {
 /// Says whether there is anywhere to go.
 fn ask_to_move(node: &Node, doc: DocId, client: &Arc<Outbox>) -> bool {
     named(node, &node.fit_homes(doc)).map(|homes| client.send(&PeerMessage::Leaving(homes))).is_some()
+}
+
+pub(crate) fn follow_sickness(core: &Core, node: &Node) {
+    core.rooms()
+        .documents()
+        .into_iter()
+        .for_each(|doc| tell_of_sickness(node, doc, &core.rooms().clients_that_can_move(doc)));
+}
+
+pub(crate) fn tell_of_sickness(node: &Node, doc: DocId, clients: &[Arc<Outbox>]) {
+    let Some(mut better) = named(node, &at_other_urls(node, node.homes_for_the_sick(doc))) else { return };
+    better.replicas.retain(|_| node.is_sick());
+    let notice = PeerMessage::Sick(better);
+    clients.iter().for_each(|client| client.send(&notice));
 }
 
 fn send_away(node: &Node, doc: DocId, client: &Arc<Outbox>) {

@@ -7,7 +7,7 @@ use retract_api::{CheckToken, Code, Revoke, Revoked, TokenChecked};
 use retract_sync::{Error, Member, Node, PeerId, Query};
 
 use crate::Api;
-use crate::access::{Denied, Revocation};
+use crate::access::{Denied, Kind, Revocation, Source};
 use crate::cluster::survey;
 use crate::extract::{Body, Caller, Params, Reply, wait_ms};
 use crate::failure::{Failure, Result};
@@ -26,18 +26,22 @@ pub(super) async fn check(api: Api, _: Caller, Params(query): Params<CheckToken>
     let offline = || Failure::new(Code::Unavailable, "only a server can check a stub, and none is in reach");
     let wrong = |_| Failure::bad("`stub` must be a token of this cluster, up to 22 characters after its last dot");
     let claims = api.core.gate().check_stub(&query.stub).ok_or_else(offline)?.map_err(wrong)?;
-    let revoked = api.core.gate().recheck(&claims, api.core.now().unix_ms) == Err(Denied::Revoked);
+    let revoked =
+        api.core.gate().recheck(&claims, api.core.now().unix_ms).is_err_and(|denied| denied != Denied::Expired);
     Reply::ok(TokenChecked { revoked })
 }
 
 pub(super) async fn revoke(api: Api, caller: Caller, Body(request): Body<Revoke>) -> Result<Reply<Revoked>> {
-    caller.require_admin()?;
+    let (own, expires_ms) = own_token(&api, &caller, &request).unzip();
+    if own.is_none() {
+        caller.require_admin()?;
+    }
     let wait = Duration::from_millis(wait_ms(request.wait_ms));
     let (token_id, author) = match (request.token.trim(), request.author) {
         ("", Some(author)) => return revoke_author(&api, &caller, author, request.now_ms, wait).await,
         (_, Some(_)) => return Err(Failure::bad("give `token` or `author`, not both")),
         (id, None) if id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
-            (id.to_ascii_lowercase(), None)
+            (id.to_ascii_lowercase(), own)
         }
         (token, None) => {
             let wrong = |_| Failure::bad("`token` must be a token of this cluster, or its ID of 16 hex digits");
@@ -45,12 +49,31 @@ pub(super) async fn revoke(api: Api, caller: Caller, Body(request): Body<Revoke>
             (claims.id, Some(claims.author))
         }
     };
-    let (saved, unconfirmed) = save(&api, &caller, Revocation::Id(token_id.clone()), wait).await?;
+    let revocation = match expires_ms {
+        Some(ms) => api.core.drive(|node, now| node.revocation_until(now, token_id.clone(), ms)),
+        None => Revocation::Id(token_id.clone()),
+    };
+    let (saved, unconfirmed) = save(&api, &caller, revocation, wait).await?;
     let authors = match author {
         Some(author) => vec![author],
         None => survey(&api, &caller, Query::Bearer(token_id.clone())).await?.authors.into_keys().collect(),
     };
     Reply::written(saved, Revoked { token_id, authors, until_ms: None, saved, unconfirmed })
+}
+
+/// The author and the expiry of the token that a request names, if the caller has made that for an agent, or has signed in with it.
+fn own_token(api: &Api, caller: &Caller, request: &Revoke) -> Option<(String, u64)> {
+    let named = Some(request.token.trim()).filter(|_| request.author.is_none() && caller.0.kind != Kind::Agent)?;
+    let id = api.core.gate().check_signature(named).map_or_else(|_| named.to_ascii_lowercase(), |claims| claims.id);
+    if id == caller.0.id && caller.0.source == Some(Source::SignIn) {
+        return Some((caller.author().to_owned(), caller.0.expires_ms));
+    }
+    // The tries of one request can have made it twice.
+    let made = |node: &Node| {
+        let tokens = node.register().tokens_of(caller.author()).iter().filter(|it| it.id == id);
+        tokens.max_by_key(|it| it.expires_ms).map(|it| (it.author.clone(), it.expires_ms))
+    };
+    api.core.peek(made)
 }
 
 /// Tokens are made without a peer and dated by their maker's clock, so this peer's own says nothing of which exist.
@@ -77,11 +100,22 @@ async fn revoke_author(
     Reply::written(saved, Revoked { token_id: String::new(), authors, until_ms: Some(until_ms), saved, unconfirmed })
 }
 
-/// Takes effect here at once, and elsewhere as gossip arrives. Gives whether two machines have stored it, and the
-/// machines that have not confirmed. As with an edit, one that is not saved is at least on one disk.
+/// Takes effect here at once, and elsewhere as gossip arrives.
 async fn save(api: &Api, caller: &Caller, revocation: Revocation, wait: Duration) -> Result<(bool, Vec<String>)> {
-    let (core, credential) = (&api.core, revocation.to_string());
-    core.with(|node, now| node.revoke(now, &credential))?;
+    let credential = revocation.to_string();
+    api.core.with(|node, now| node.revoke(now, &credential))?;
+    await_stored(api, caller, credential, (wait, STRAGGLERS)).await
+}
+
+/// For a revocation or an entry of the register. Gives whether two machines have stored it, and the machines that have not
+/// confirmed. As with an edit, one that is not saved is at least on one disk.
+pub(super) async fn await_stored(
+    api: &Api,
+    caller: &Caller,
+    credential: String,
+    (wait, stragglers): (Duration, Duration),
+) -> Result<(bool, Vec<String>)> {
+    let core = &api.core;
     let (mut deadline, mut pause) = (core.clock().elapsed() + wait, FIRST_PAUSE);
     core.until(STORE_WITHIN, |node, _| node.has_stored_revocation(&credential) || !node.can_serve()).await;
     let mut holders = BTreeSet::new();
@@ -96,13 +130,11 @@ async fn save(api: &Api, caller: &Caller, revocation: Revocation, wait: Duration
         });
         let now = core.clock().elapsed();
         if saved {
-            deadline = deadline.min(now + STRAGGLERS);
+            deadline = deadline.min(now + stragglers);
         }
         if (saved && !is_spreading) || now >= deadline {
             if holders.is_empty() && !core.peek(|node| node.has_stored_revocation(&credential)) {
-                return Err(
-                    Error::Busy("the revocation is in force here, but on no disk, so a restart would undo it").into()
-                );
+                return Err(Error::Busy("this is in force here, but on no disk, so a restart would undo it").into());
             }
             return Ok((saved, unconfirmed.into_iter().collect()));
         }

@@ -11,6 +11,7 @@ use super::attributes::to_value;
 use super::extract::{Body, Params, Reply, check_name, parse_period, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::word::sender;
 
 const ALL: &str = "version/";
 pub const SENT: &str = "version/sent";
@@ -33,11 +34,17 @@ pub fn party_of(write: &AttributeWrite) -> Option<String> {
     Named::read(write).and_then(|named| named.to.or(named.from))
 }
 
+pub fn version_in(write: &AttributeWrite) -> Option<Version> {
+    Named::read(write)?.version.parse().ok()
+}
+
 /// As [`resolve`], but `sent` and `received` go by the party, if one is given. A party that has none gets the latest only
 /// if all are of one name, which may be another spelling of its own.
 pub async fn resolve_for(handle: &Handle, field: &str, text: &str, party: Option<&str>) -> Result<Version> {
     let look = |document: &mut Document| {
-        let names = Vec::from_iter(document.writes_of(&format!("{ALL}{text}")).iter().filter_map(party_of));
+        let mut writes = document.writes_of(&format!("{ALL}{text}"));
+        writes.extend(sender::naming(document).filter(|_| text == "received"));
+        let names = Vec::from_iter(writes.iter().filter_map(party_of));
         let party = party.filter(|_| names.iter().any(|name| !is_same_party(name, &names[0])));
         let counts =
             |write: &AttributeWrite| party.zip(party_of(write)).is_none_or(|(party, own)| is_same_party(party, &own));
@@ -63,9 +70,7 @@ fn namesakes(document: &Document, name: &str) -> impl Iterator<Item = String> {
 /// A version or a change, or else a name as the writes that `counts` accepts give it.
 fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&AttributeWrite) -> bool) -> Result<Version> {
     let writes = |attribute: String| Vec::from_iter(document.writes_of(&attribute).into_iter().filter(&counts));
-    let versions = |writes: Vec<AttributeWrite>| {
-        Vec::from_iter(writes.iter().filter_map(|write| Named::read(write)?.version.parse::<Version>().ok()))
-    };
+    let versions = |writes: Vec<AttributeWrite>| Vec::from_iter(writes.iter().filter_map(version_in));
     let mut found = match text.split_once(':') {
         Some(("name", name)) => {
             let exact = versions(writes(format!("{BY_NAME}{name}")));
@@ -77,6 +82,9 @@ fn find(document: &Document, field: &str, text: &str, counts: impl Fn(&Attribute
             Vec::from_iter(document.version_by(parse_period(None, Some(&time)).map_err(wrong)?.1))
         }
         _ if text == "original" => Vec::from_iter(document.original()),
+        _ if text == "received" && writes(RECEIVED.to_owned()).is_empty() => {
+            versions(Vec::from_iter(sender::naming(document).filter(&counts)))
+        }
         _ if text == "sent" || text == "received" => versions(document.standing(writes(format!("{ALL}{text}")))),
         _ => {
             let forms = "a version, `name:NAME`, `time:TIME`, `original`, `sent` or `received`";
@@ -163,12 +171,16 @@ pub fn all(document: &Document) -> Vec<(RunId, NamedVersion)> {
         |(attribute, _)| document.writes_of(attribute).into_iter().filter_map(move |it| describe(attribute, it));
     let mut all = Vec::from_iter(document.attributes(ALL).flat_map(named));
     all.sort_by_key(|(run, it)| std::cmp::Reverse((it.created_ms, *run)));
+    // The first file came before all these, whenever its sender was named.
+    let first = sender::naming(document).and_then(|write| describe(RECEIVED, write));
+    let imported_ms = document.original().map(|it| crate::views::started_ms(document, it.heads()[0].run));
+    all.extend(first.zip(imported_ms).map(|((run, it), created_ms)| (run, NamedVersion { created_ms, ..it })));
     all
 }
 
 /// The version that a run has named `sent` or `received`.
 pub fn named_by(document: &Document, run: RunId, attribute: &str) -> Option<Version> {
-    Named::read(&AttributeWrite { run, value: document.attribute_of(run, attribute)? })?.version.parse().ok()
+    version_in(&AttributeWrite { run, value: document.attribute_of(run, attribute)? })
 }
 
 pub async fn list(handle: Handle, Params(page): Params<PlainPage>) -> Result<Reply<VersionList>> {

@@ -47,7 +47,16 @@ pub fn holders(node: &Node, replicas: Vec<retract_sync::Holder>) -> Vec<api::Rep
         );
         Some(api::Replica { peer, machine, url, in_touch: replica.in_touch, laptop: profile.owner.is_some() })
     };
-    replicas.into_iter().filter_map(view).collect()
+    // The lanes of a process are one peer to its clients.
+    let (mut all, mut places) = (Vec::<api::Replica>::new(), std::collections::BTreeMap::new());
+    for replica in replicas.into_iter().filter_map(view) {
+        let at = *places.entry((replica.machine.clone(), replica.peer.clone())).or_insert(all.len());
+        match all.get_mut(at) {
+            Some(first) => first.in_touch &= replica.in_touch,
+            None => all.push(replica),
+        }
+    }
+    all
 }
 
 pub fn title(document: &Document) -> String {
@@ -66,6 +75,14 @@ pub fn authors(document: &Document) -> Option<Vec<String>> {
 pub fn readers(node: &Node, doc: DocId) -> Option<Vec<String>> {
     let listed = Some(&node.summary(doc)?.access).filter(|listed| !listed.is_empty())?;
     Some(listed.iter().filter(|name| !name.is_empty()).cloned().collect())
+}
+
+pub fn matters(node: &Node, doc: DocId) -> Vec<String> {
+    node.summary(doc).into_iter().flat_map(|summary| &summary.filing.matters).map(ToString::to_string).collect()
+}
+
+pub fn is_trashed(document: &Document) -> bool {
+    retract_sync::Filing::of(document).is_trashed
 }
 
 /// The runs that reverts have been found to hold. Finding that out costs in proportion to the runs that a revert names.
@@ -90,6 +107,7 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
         untracked: outside.as_ref().is_some_and(|outside| outside.untracked),
         outside: outside.map(|outside| outside.name),
         label: info.signature.label,
+        task: document.attribute_of(run, retract_text::TASK).map(str::to_owned),
         first: info.first.map(|change| change.to_string()),
         last: info.last.map(|change| change.to_string()),
         edits: info.edits,
@@ -422,6 +440,7 @@ impl Text {
                 Some(_) => api::Review::Accepted,
                 None => api::Review::Open,
             },
+            notes: Vec::new(),
             accepted_by,
             accepted_part: accepted_part.map(|it| api::AcceptedPart {
                 by: it.by,

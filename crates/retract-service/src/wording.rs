@@ -4,18 +4,22 @@ use std::sync::Arc;
 
 use retract_api::{Code, Edit, Rewrite, limits};
 use retract_prose::Page;
-use retract_text::{ChangeId, Key, RunId, Unit, Version};
+use retract_text::{AuthorKind, ChangeId, Document, Key, RunId, TASK, Unit, Version};
 
-use super::edits::{Outcome, only_quotes, write};
+use super::edits::{Done, Outcome, Placement, only_quotes, write};
+use super::extras::Extras;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::refused::Refusals;
 use super::resolve::{Resolved, Resolver, Tables, named_by, new_bytes, own_bytes};
 use super::since::Since;
-use super::taken_back;
 use super::word::Source;
+use super::{taken_back, views};
 
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
+
+const USUAL_MATCHES: usize = 8;
 
 /// A page, and the edits without the marks of any view of it, with the tables that those marks stood for.
 type Placing = (Page, (Arc<Vec<Edit>>, Tables));
@@ -24,6 +28,7 @@ type Placing = (Page, (Arc<Vec<Edit>>, Tables));
 pub struct Wording<'a> {
     pub handle: &'a Handle,
     pub edits: Arc<Vec<Edit>>,
+    pub extras: &'a Extras,
     pub run: Option<RunId>,
     pub renumber: bool,
     pub unit: Unit,
@@ -32,7 +37,7 @@ pub struct Wording<'a> {
 }
 
 impl Wording<'_> {
-    pub async fn write(&self, base: Option<Version>) -> Result<Outcome> {
+    pub async fn write(&self, base: Option<Version>) -> Result<(Done, Placement)> {
         self.handle.await_named((self.run, base.as_ref()), self.wait).await?;
         if let Some(earlier) = self.earlier_copy(base.as_ref()).await? {
             return Ok(earlier);
@@ -46,27 +51,66 @@ impl Wording<'_> {
             Some(base) => self.place_at_base(base).await,
             None => self.place_now().await,
         };
+        let placed = match placed {
+            Ok(placed) => self.heed_refusals(placed, None).await,
+            failure => failure,
+        };
         let (version, resolved) = match placed {
             Ok(placed) => placed,
             Err(failure) => return self.refuse(failure, base.as_ref()).await,
         };
         let (run, key, steps) = (self.run, self.key, resolved.steps());
         let edit = retract_sync::EditRequest { run, base: Some(&version), steps: &steps, unit: Unit::Scalar, key };
-        let is_fixed = run.is_some() && base.as_ref() == Some(&version);
-        let outcome = write(self.handle, (&edit, &resolved.modelled), is_fixed, self.wait).await?;
-        Ok(Outcome { restyled: resolved.is_restyled, warnings: resolved.warnings, ..outcome })
+        // What `all` skips depends on the reverts that this peer has seen.
+        let is_fixed = run.is_some() && base.as_ref() == Some(&version) && resolved.matches.is_none();
+        let annex = self.extras.annex(resolved.modelled.clone(), |edit| resolved.first_step(edit));
+        let done = write(self.handle, (&edit, &annex), (self.extras, self.unit), is_fixed, self.wait).await?;
+        Ok((done, resolved.into()))
     }
 
-    async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<Outcome>> {
+    /// Places an agent's edits a second time, if a person has taken something back near them. A repeat heeds only
+    /// the reverts that its `first` copy had seen.
+    async fn heed_refusals(
+        &self,
+        (version, resolved): (Version, Resolved),
+        first: Option<ChangeId>,
+    ) -> Result<(Version, Resolved)> {
+        let is_free = self.extras.again || self.handle.caller.writer().kind != AuthorKind::Agent;
+        if is_free || resolved.relied_on.is_empty() || self.handle.read(|it| Ok(it.reverts().next().is_none())).await? {
+            return Ok((version, resolved));
+        }
+        let places = Vec::from_iter(resolved.relied_on.iter().map(|it| it.passage.clone()));
+        let (base, run) = (version.clone(), self.run);
+        let look = move |document: &mut Document| {
+            let was_seen = |document: &Document, revert| {
+                let both = first.zip(document.revert_info(revert));
+                both.is_none_or(|(first, revert)| document.includes(&first.into(), &revert.change.into()) == Ok(true))
+            };
+            let found = document.refusals_near(&base, &places)?.into_iter().filter(|it| was_seen(document, it.revert));
+            let signed = Vec::from_iter(found.filter_map(|it| Some((views::signed(document, it.revert)?, it.changes))));
+            Ok((signed, run.is_some_and(|run| document.attribute_of(run, TASK).is_some())))
+        };
+        let (found, has_task) = self.handle.look_back(&version, look).await?;
+        if found.is_empty() {
+            return Ok((version, resolved));
+        }
+        let is_binding = has_task || self.extras.own_run.as_ref().is_some_and(|run| run.task.is_some());
+        let placing = self.page_at(&version).await?;
+        let refusals = Refusals::new(&placing.0.text, found, self.extras.insisting.clone(), is_binding);
+        self.place_heeding(placing, version, refusals).await
+    }
+
+    async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<(Done, Placement)>> {
         let Some(first) = self.handle.first_copy(self.key).await? else { return Ok(None) };
         Ok(Some(self.repeat(first, base).await))
     }
 
     /// History does not say whether the `first` copy was restyled, so the edits are placed again. If they have no place
     /// at `base`, that copy was placed in the text that it was made on.
-    pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> Outcome {
+    pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> (Done, Placement) {
+        let done = Done::Written(Outcome::repeat(first));
         if !is_worded(&self.edits) {
-            return Outcome::repeat(first);
+            return (done, Placement::default());
         }
         let place_at = async |version: Version| self.place(self.page_at(&version).await?, version).await;
         let placed = async {
@@ -78,18 +122,18 @@ impl Wording<'_> {
             }
             place_at(self.handle.read(|document| Ok(document.base_of(&first)?)).await?).await
         };
-        let placed = placed.await;
-        let is_unknown = |failure: Failure| (!may_be_new(&failure), Vec::new());
-        let (restyled, warnings) = placed.map_or_else(is_unknown, |(_, it)| (it.is_restyled, it.warnings));
-        Outcome { restyled, warnings, ..Outcome::repeat(first) }
+        let is_unknown = |failure: Failure| Placement { restyled: !may_be_new(&failure), ..Placement::default() };
+        let heeding = async { self.heed_refusals(placed.await?, Some(first)).await };
+        (done, heeding.await.map_or_else(is_unknown, |(_, resolved)| resolved.into()))
     }
 
     /// The words may be missing because the first copy has arrived meanwhile, or because they were taken back.
-    async fn refuse(&self, failure: Failure, base: Option<&Version>) -> Result<Outcome> {
+    async fn refuse(&self, failure: Failure, base: Option<&Version>) -> Result<(Done, Placement)> {
         if let Some(earlier) = self.earlier_copy(base).await? {
             return Ok(earlier);
         }
-        if self.run.is_none() && matches!(failure.code(), Code::NoMatch | Code::NotFound) {
+        let is_stream = self.run.is_none() && self.extras.own_run.is_none() && !self.extras.is_dry;
+        if is_stream && matches!(failure.code(), Code::NoMatch | Code::NotFound) {
             let (doc, writer) = (self.handle.doc, self.handle.caller.writer());
             self.handle.with(|node, now| taken_back::check(node, now, doc, &writer, base, None)).await?;
         }
@@ -119,9 +163,9 @@ impl Wording<'_> {
         match source {
             Source::Text(text) => Ok((text.into(), (edits, Tables::new()))),
             word => {
-                let work = word.work();
+                let (work, relists) = (word.work(), self.relists().await?);
                 let read = move || {
-                    let page = word.page()?;
+                    let page = word.page_for_moves(relists)?;
                     word.without_views(&page, edits).map(|edits| (page, edits))
                 };
                 self.handle.compute(work, read).await?
@@ -129,15 +173,36 @@ impl Wording<'_> {
         }
     }
 
+    async fn relists(&self) -> Result<bool> {
+        let (doc, writer) = (self.handle.doc, self.handle.caller.writer());
+        let run = self.handle.with(|node, now| Ok(self.run.or_else(|| node.automatic_run(now, doc, &writer)))).await?;
+        self.handle.read(|document| Ok(document.relists(run))).await
+    }
+
     /// Resolves the edits in `text`, which is that at `version`.
-    async fn place(&self, (text, (edits, tables)): Placing, version: Version) -> Result<(Version, Resolved)> {
+    async fn place(&self, placing: Placing, version: Version) -> Result<(Version, Resolved)> {
+        self.place_heeding(placing, version, Refusals::default()).await
+    }
+
+    async fn place_heeding(
+        &self,
+        (text, (edits, tables)): Placing,
+        version: Version,
+        refusals: Refusals,
+    ) -> Result<(Version, Resolved)> {
         let searched =
             (text.text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
         if searched > limits::QUOTE_WORK {
             return Err(too_many_quotes());
         }
-        let work = searched + self.edits.iter().map(own_bytes).sum::<usize>();
-        let mut resolver = Resolver::new(text, self.unit).with_tables(tables).renumbering(self.renumber, &self.edits);
+        // Each match of such a quote takes a pass too.
+        let passes =
+            if self.edits.iter().any(|edit| matches!(edit, Edit::Quote(it) if it.all)) { USUAL_MATCHES } else { 1 };
+        let work = passes * searched + self.edits.iter().map(own_bytes).sum::<usize>();
+        let mut resolver = Resolver::new(text, self.unit)
+            .with_tables(tables)
+            .heeding(refusals)
+            .renumbering(self.renumber, &self.edits);
         while resolver.done < self.edits.len() {
             let edits = edits.clone();
             let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await?;
@@ -256,7 +321,7 @@ pub async fn is_undone(handle: &Handle, change: ChangeId, edits: &[Edit], renumb
         Edit::AddClause(_) | Edit::Relocate(_) => true,
         Edit::Quote(quote) => quote.replace.is_empty(),
         Edit::Rewrite(rewrite) => rewrite.text.is_empty(),
-        Edit::Splice(_) | Edit::Move(_) | Edit::Restore(_) => false,
+        Edit::Splice(_) | Edit::Move(_) | Edit::Restore(_) | Edit::Noted(_) | Edit::Insisted(_) => false,
     };
     let adds_clause = edits.iter().any(|edit| matches!(edit, Edit::AddClause(_)));
     let renumbers = (renumber || adds_clause) && edits.iter().all(replaces_nothing);

@@ -4,7 +4,6 @@
 //! client that hangs up, unless its plan is [being agreed](super::agreeing). The receipt is read from the change afterwards, which makes a retry's the same as the first.
 
 use retract_api::{Code, limits};
-use retract_prose::Modelled;
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
 use retract_text::{
     Change, ChangeId, Document, Edit, Error, Key, OwnUndo, RunId, Signature, Step, Unit, Version, Written,
@@ -12,6 +11,7 @@ use retract_text::{
 
 use super::docs::{check_size, check_wide_rows};
 use super::extract::wait_ms;
+use super::extras::Annex;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{taken_back, word};
@@ -38,7 +38,7 @@ pub struct Draft {
 
 /// Whether a Word document has yet to be asked about an edit.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Guard {
+pub enum Guard {
     Due,
     Passed,
 }
@@ -50,12 +50,6 @@ impl Guard {
 }
 
 impl Handle {
-    /// The change that has used this key. Ask before anything that the first copy could have made fail.
-    pub async fn first_copy(&self, key: Option<Key>) -> Result<Option<ChangeId>> {
-        let Some(key) = key else { return Ok(None) };
-        self.read(|document| Ok(document.written_with(key)?)).await
-    }
-
     /// Checks and commits one change. If it names a run or a version that has not arrived, waits for that and tries again.
     pub async fn write<T>(
         &self,
@@ -63,7 +57,6 @@ impl Handle {
         wait_ms: u64,
         mut make: impl FnMut(&mut Node, Time) -> Result<T>,
     ) -> Result<T> {
-        self.caller.require_writer()?;
         let is_lacking = |failure: &Failure| matches!(failure.code(), Code::MissingChanges | Code::NotFound);
         match self.with(&mut make).await {
             Err(failure) if is_lacking(&failure) => {}
@@ -110,33 +103,50 @@ impl Handle {
 /// Drafts an edit off the event loop if that is much work. Otherwise the document drafts it as it commits, and so it
 /// does for a retry or a refusal, which take no planning.
 pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
-    let replacing = edit.steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0);
-    let replaced: usize = replacing.map(|splice| splice.insert.len() + splice.delete).sum();
-    // A sentence that is pasted or deleted can complete a move.
-    let may_move = |step: &&Step| step.splice().is_none_or(|it| it.insert.len().max(it.delete) > KEYSTROKE_BYTES);
-    let (steps, moves) = (edit.steps.len(), edit.steps.iter().filter(may_move).count());
-    let is_heavy = |document: &mut Document| {
-        let many_steps = (document.operations() as usize / COPIED_PER_STEP).clamp(FEW_STEPS, MANY_STEPS);
-        let spelt_out = edit.steps.iter().filter(|step| step.splice().is_none()).count();
-        Ok(steps > many_steps
-            || spelt_out > FEW_MOVES
-            || moves * document.markers() > FEW_MARKERS
-            || document.is_slow_to_plan(edit.steps))
-    };
-    let is_keystroke = steps == 1 && moves == 0;
-    if !is_keystroke && (replaced > LONG_REPLACEMENT || handle.read(is_heavy).await?) {
-        return Box::pin(draft_on_copy(handle, edit, &[])).await;
+    if !is_keystroke(edit) && handle.read(|document| Ok(is_heavy(document, edit))).await? {
+        return Box::pin(draft_on_copy(handle, edit, &Annex::default())).await;
     }
     Ok(guard_on_copy(handle, edit).await?.without_change())
 }
 
+/// Whether [`draft`] would have nothing to do.
+pub fn needs_no_draft(document: &mut Document, edit: &EditRequest) -> bool {
+    (is_keystroke(edit) || !is_heavy(document, edit)) && !word::is_slow_to_check(document, edit)
+}
+
+/// A sentence that is pasted or deleted can complete a move.
+fn may_move(step: &Step) -> bool {
+    step.splice().is_none_or(|it| it.insert.len().max(it.delete) > KEYSTROKE_BYTES)
+}
+
+/// The moves that are asked for by name, and those that cuts and pastes can make together.
+fn moves_among(steps: &[Step]) -> usize {
+    let splices = || steps.iter().filter_map(Step::splice);
+    let cuts = splices().filter(|it| it.insert.is_empty() && it.delete > KEYSTROKE_BYTES).count();
+    let pastes = splices().filter(|it| it.insert.len() > KEYSTROKE_BYTES).count();
+    steps.len() - splices().count() + cuts.min(pastes)
+}
+
+fn is_keystroke(edit: &EditRequest) -> bool {
+    matches!(edit.steps, [step] if !may_move(step))
+}
+
+fn is_heavy(document: &mut Document, &EditRequest { steps, .. }: &EditRequest) -> bool {
+    let replacing = steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0);
+    let many_steps = (document.operations() as usize / COPIED_PER_STEP).clamp(FEW_STEPS, MANY_STEPS);
+    replacing.map(|splice| splice.insert.len() + splice.delete).sum::<usize>() > LONG_REPLACEMENT
+        || steps.len() > many_steps
+        || moves_among(steps) > FEW_MOVES
+        || steps.iter().filter(|step| may_move(step)).count() * document.markers() > FEW_MARKERS
+        || document.is_slow_to_plan(steps)
+}
+
 /// Asks a large Word document off the event loop. Its answer follows from the request and its base, so it still holds later.
-async fn guard_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Guard> {
+pub async fn guard_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Guard> {
     if edit.base.is_none() || !handle.read(|document| Ok(word::is_slow_to_check(document, edit))).await? {
         return Ok(Guard::Due);
     }
     Box::pin(async {
-        handle.caller.require_writer()?;
         handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
         if handle.first_copy(edit.key).await?.is_none() {
             let writer = handle.caller.writer();
@@ -177,12 +187,7 @@ impl OwnedEdit {
     }
 }
 
-pub async fn draft_on_copy(
-    handle: &Handle,
-    edit: &EditRequest<'_>,
-    modelled: &[Modelled],
-) -> Result<Option<Box<Draft>>> {
-    handle.caller.require_writer()?;
+pub async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>, annex: &Annex) -> Result<Option<Box<Draft>>> {
     handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
     let (doc, writer) = (handle.doc, handle.caller.writer());
     let guard = guard_on_copy(handle, edit).await?;
@@ -191,9 +196,7 @@ pub async fn draft_on_copy(
         Ok(is_new.then(|| destined(node, now, doc, &writer, edit)))
     };
     let Some(run) = handle.with(choose_run).await? else { return Ok(guard.without_change()) };
-    let mut handle = handle.clone();
-    handle.job.is_long = edit.steps.len() > FEW_STEPS;
-    let (is_automatic, edit) = (edit.run.is_none(), for_copy(edit, modelled));
+    let (handle, is_automatic, edit) = (sized_for(handle, edit), edit.run.is_none(), for_copy(edit, annex));
     let make = move |copy: &mut Document| {
         let (run, opening) = match run {
             Ok(run) => (run, None),
@@ -209,18 +212,25 @@ pub async fn draft_on_copy(
     handle.study(make).await
 }
 
+/// The handle for planning an edit on a copy.
+pub fn sized_for(handle: &Handle, edit: &EditRequest) -> Handle {
+    let mut handle = handle.clone();
+    handle.job.is_long = edit.steps.len() > FEW_STEPS;
+    handle
+}
+
 /// Makes an edit on a copy of the document. The inner error is the document's, and the outer one a limit.
-fn for_copy(
+pub fn for_copy(
     edit: &EditRequest,
-    modelled: &[Modelled],
+    annex: &Annex,
 ) -> impl FnOnce(&mut Document, RunId) -> Result<Result<Written, Error>> + Send + use<> {
-    let (owned, EditRequest { unit, key, .. }, modelled) = (OwnedEdit::of(edit), *edit, modelled.to_vec());
+    let (owned, EditRequest { unit, key, .. }, annex) = (OwnedEdit::of(edit), *edit, annex.clone());
     move |copy, run| {
         let (steps, base) = (owned.steps(), &owned.base);
         let (edit, markers) = (Edit { run, base: base.as_ref(), steps: &steps, unit, key }, copy.markers());
         super::word::learn_edges(copy)?;
         try_moves(copy, &edit)?;
-        let written = copy.edit_modelled(&edit, &modelled);
+        let written = copy.noting(&annex.notes, |copy| copy.edit_modelled(&edit, &annex.modelled));
         check_markers(markers, copy).map(|()| written)
     }
 }
@@ -228,7 +238,7 @@ fn for_copy(
 /// For a keyed edit that another peer would make differently. Gives its change, and whether that is new.
 pub async fn agree(
     handle: &Handle,
-    (edit, modelled): (&EditRequest<'_>, &[Modelled]),
+    (edit, annex): (&EditRequest<'_>, &Annex),
     key: Key,
     wait: u64,
 ) -> Result<(ChangeId, bool)> {
@@ -238,7 +248,7 @@ pub async fn agree(
     match (handle.with(|node, now| check(node, now, handle.doc, &writer, (edit, guard))).await?, old_run) {
         (Some(first), _) => Ok((first, false)),
         (None, Some(run)) => Err(Error::RunClosed(run).into()),
-        (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit, modelled)).await,
+        (None, None) => handle.agree_in_run((edit.run, key), wait, for_copy(edit, annex)).await,
     }
 }
 
@@ -292,6 +302,21 @@ fn check(
     writer: &Writer,
     (edit, guard): (&EditRequest, Guard),
 ) -> Result<Option<ChangeId>> {
+    let first = check_alone(node, now, doc, writer, (edit, guard))?;
+    if first.is_none() && edit.run.is_none() {
+        taken_back::check(node, now, doc, writer, edit.base, Some((edit.steps, edit.unit)))?;
+    }
+    Ok(first)
+}
+
+/// The same for an edit that is no part of a stream.
+pub fn check_alone(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    writer: &Writer,
+    (edit, guard): (&EditRequest, Guard),
+) -> Result<Option<ChangeId>> {
     if let Some(first) =
         node.read(now, doc, |document| edit.key.map_or(Ok(None), |key| document.written_with(key)))??
     {
@@ -302,13 +327,7 @@ fn check(
     }
     let has_object = || edit.steps.iter().filter_map(Step::splice).any(|it| it.insert.contains(retract_word::OBJECT));
     let run = has_object().then(|| destined(node, now, doc, writer, edit));
-    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, (edit, guard), run))?? {
-        return Ok(Some(first));
-    }
-    if edit.run.is_none() {
-        taken_back::check(node, now, doc, writer, edit.base, Some((edit.steps, edit.unit)))?;
-    }
-    Ok(None)
+    node.read(now, doc, |document| check_limits(document, writer, (edit, guard), run))?
 }
 
 /// The last steps for an edit.

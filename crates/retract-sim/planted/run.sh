@@ -31,10 +31,11 @@ seeds() {
 }
 
 story() {
-    PLANTED=$1 cargo test --quiet --locked --profile sim -p retract-sim --lib -- "$2" >story.log 2>&1
+    # shellcheck disable=SC2048,SC2086
+    PLANTED=$1 cargo test --quiet --locked --profile sim -p retract-sim --lib -- ${*:2} >story.log 2>&1
 }
 
-story none stories || { echo "The stories fail even without a planted bug:" && cat story.log && exit 2; }
+story none "${stories[@]}" || { echo "The stories fail even without a planted bug:" && cat story.log && exit 2; }
 seeds none || { echo "The seeds fail even without a planted bug:" && grep '^seed' seeds.log && exit 2; }
 missed=0
 for name; do

@@ -290,6 +290,7 @@ impl World {
         let allowed = self.audit.saved.iter().all(is_safe)
             && self.roster_is_safe(machine)
             && self.revocations_outlive(machine)
+            && self.records_outlive(machine)
             && self.cluster_outlives(machine);
         if allowed {
             self.note_destruction(machine);

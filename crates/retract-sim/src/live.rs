@@ -28,6 +28,8 @@ pub(crate) struct Editor {
     home: String,
     /// The peer that the last one has named.
     advice: Option<usize>,
+    /// The peers that its own has last named as a sick one.
+    pub better: Vec<usize>,
     pub mirror: Vec<char>,
     pub version: String,
     pub run: Option<String>,
@@ -42,6 +44,8 @@ pub(crate) struct Editor {
     pub is_broken: bool,
     /// With which a peer has ended its connection.
     pub last_error: Option<retract_api::Error>,
+    /// The window that its peer has asked for, for the caller to take.
+    pub window: Option<u32>,
 }
 
 struct Socket {
@@ -78,6 +82,7 @@ impl Editor {
             moves: 0,
             home,
             advice: None,
+            better: Vec::new(),
             mirror,
             version,
             run,
@@ -87,6 +92,7 @@ impl Editor {
             ended,
             is_broken: false,
             last_error: None,
+            window: None,
         };
         if editor.dial(entry).await.is_none() {
             editor.dial(editor.advice?).await?;
@@ -113,7 +119,7 @@ impl Editor {
 
     async fn dial(&mut self, entry: usize) -> Option<()> {
         let (sim, dialled_us) = (self.client.sim.clone(), self.client.sim.now());
-        let movable = self.advice.take().is_none();
+        let (movable, only_if_well) = (self.advice.take().is_none(), std::mem::take(&mut self.better).contains(&entry));
         let (pipe, to_peer, from_peer) = Pipe::new([40, 1_500, usize::MAX][sim.draw(0..3) as usize]);
         let mut request = self.client.encode(&Request::get_in(self.doc, "/live"));
         request.extensions_mut().insert(pipe);
@@ -125,7 +131,7 @@ impl Editor {
         let (since, stale) = (Some(&self.version).filter(|it| !it.is_empty()), sim.world().peers[entry].is_laptop());
         let (token, sparse) = (&*self.client.token, sim.chance(0.5));
         self.say(
-            json!({"hello": {"token": token, "since": since, "stale": stale, "sparse": sparse, "movable": movable, "home": self.home}}),
+            json!({"hello": {"token": token, "since": since, "stale": stale, "sparse": sparse, "movable": movable, "only_if_well": only_if_well, "home": self.home}}),
         );
         self.listen_for(2 * SECOND, |editor| editor.socket.as_ref().is_some_and(|socket| socket.is_welcome)).await
     }
@@ -160,7 +166,9 @@ impl Editor {
         // The old peer goes on with what it was sent, while the new one gets the same.
         let _old = self.advice.and_then(|_| self.hang_up());
         let is_overdue = self.unsaved.front().is_some_and(|first| sim.now() > first.sent_us + SECOND);
-        if is_overdue || sim.chance(0.05) {
+        if !self.better.is_empty() && self.moves < MOVES && sim.chance(0.5) {
+            self.leave_sick_peer().await;
+        } else if is_overdue || sim.chance(0.05) {
             self.hang_up();
         }
         while self.socket.is_none() && self.moves < MOVES {
@@ -169,6 +177,13 @@ impl Editor {
                 self.resend();
             }
         }
+    }
+
+    /// Goes to the first peer that its sick one has named, if that is well.
+    pub async fn leave_sick_peer(&mut self) -> Option<()> {
+        let (better, _old) = (*self.better.first()?, self.hang_up());
+        self.moves += 1;
+        self.dial(better).await.map(|()| self.resend())
     }
 
     /// Gives the last edits a moment to be saved.
@@ -265,7 +280,7 @@ impl Editor {
                     let mut world = self.client.sim.world();
                     world.judge_read(peer, self.doc, &name(&welcome.version), &welcome.replicas, socket.dialled_us);
                     world.judge_token(peer, &self.client);
-                    world.judge_admission(peer, self.doc, &self.client);
+                    world.judge_admission(peer, self.doc, &self.client, socket.dialled_us);
                 }
                 welcome.text.inspect(|text| self.mirror = text.chars().collect());
                 self.patch(&welcome.patches, welcome.version);
@@ -319,6 +334,10 @@ impl Editor {
                 self.hang_up();
             }
             PeerMessage::Elsewhere(_) => _ = self.hang_up(),
+            PeerMessage::Sick(fitter) => {
+                self.better = fitter.replicas.iter().map(|it| name(it.peer.trim_start_matches('p'))).collect();
+            }
+            PeerMessage::Slow(slow) => self.window = Some(slow.window),
             _ => {}
         }
     }

@@ -35,6 +35,8 @@ pub(crate) struct Network {
     connections: u64,
     /// How many more bytes may be sent, so that a storm fails its run before it fills the memory.
     pub allowance: Option<usize>,
+    /// Each frame to this peer that has these words in it is lost.
+    pub unlucky: Option<(usize, &'static str)>,
 }
 
 /// Chances per frame.
@@ -132,6 +134,12 @@ impl World {
         if !self.exchange_greetings([from, to]) {
             return self.post(self.now, from, Input::DialFailed { address });
         }
+        let (id, credential) = (self.peers[from].id(), self.peers[from].credential());
+        let dismissal = |node: &Node| (!node.admits(id, &credential)).then(|| node.dismissal(&credential))?;
+        if let Some(lines) = self.peers[to].peek(dismissal).flatten() {
+            self.with_node(from, |node, now| node.handle_dismissal(now, lines));
+            return self.post(self.now, from, Input::DialFailed { address });
+        }
         self.network.connections += 1;
         let (from_id, to_id) = (self.peers[from].id(), self.peers[to].id());
         if from != to {
@@ -185,7 +193,9 @@ impl World {
         if slow.delay + slow.us_per_byte > 0 {
             self.network.drained_us = self.network.drained_us.max(at);
         }
-        if !self.can_send(from, to) || self.chance(weather.loss) {
+        let has = |words: &str| bytes.windows(words.len()).any(|it| it == words.as_bytes());
+        let is_unlucky = self.network.unlucky.is_some_and(|(peer, words)| peer == to && has(words));
+        if !self.can_send(from, to) || is_unlucky || self.chance(weather.loss) {
             return self.count("frames lost", 1);
         }
         for part_at in (first_byte_at + RECORD_TIME..at).step_by(RECORD_TIME as usize) {

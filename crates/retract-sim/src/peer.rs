@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub machine: usize,
     /// It runs on a copy of another's folder, and will be thrown away.
     pub is_twin: bool,
+    /// It is a lane that its process no longer wants.
+    pub is_surplus: bool,
     pub disk: MemoryDisk,
     pub copies: Copies,
     pub store: Options,
@@ -78,7 +80,7 @@ pub(crate) struct Process {
     tick_at: u64,
     drain_due: bool,
     commit_due: bool,
-    /// The bulk lane. Its first job is running.
+    /// The bulk worker. Its first job is running.
     jobs: VecDeque<retract_store::Job>,
     /// Set while the process is paused, with all that has arrived since.
     held: Option<Vec<Input>>,
@@ -200,7 +202,7 @@ impl Peer {
     }
 
     pub fn credential(&self) -> Credential {
-        let laptop = |owner| Credential::Laptop { owner, id: self.config.me.id.to_string() };
+        let laptop = |owner| Credential::Laptop { owner, id: self.config.me.id.to_string(), groups: Vec::new() };
         self.config.me.owner.clone().map_or(Credential::Server, laptop)
     }
 }
@@ -237,7 +239,16 @@ impl World {
         self.peers.push(Peer {
             id: me.id,
             is_twin: false,
-            config: Config { me, join, key_mark: [0; 8], release, seed: 0, tuning: setup.tuning.clone() },
+            is_surplus: false,
+            config: Config {
+                me,
+                join,
+                key_mark: [0; 8],
+                release,
+                usable_cores: 1,
+                seed: 0,
+                tuning: setup.tuning.clone(),
+            },
             machine,
             disk: MemoryDisk::default(),
             copies: Copies::default(),
@@ -289,6 +300,9 @@ impl World {
         let (mut node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
         if !peer.is_laptop() {
             node.set_notary(crate::tokens::notary());
+        }
+        if peer.is_surplus {
+            node.set_cores(node.profile().lane());
         }
         let core = Core::new(node, peer.config.me.clone(), crate::tokens::gate(), clock.clone(), mailbox.clone());
         let (deliver, call_rounds) = (Box::pin(core.rooms().deliver()), Box::pin(core.clone().call_rounds()));
@@ -498,7 +512,7 @@ impl World {
             Action::Disk(request) => {
                 self.audit_request(number, &request);
                 self.peers[number].process_mut().store.submit(request);
-                self.wake_commit_lane(number);
+                self.wake_commit_worker(number);
             }
             _ => {}
         }
@@ -508,7 +522,7 @@ impl World {
         self.after(self.peers[number].disk_latency.clone())
     }
 
-    fn wake_commit_lane(&mut self, number: usize) {
+    fn wake_commit_worker(&mut self, number: usize) {
         if !std::mem::replace(&mut self.peers[number].process_mut().commit_due, true) {
             let at = self.after_disk(number);
             self.post(at, number, Input::Commit);
@@ -541,6 +555,6 @@ impl World {
         if !process.jobs.is_empty() {
             self.post(next_done_at, number, Input::RunDiskJob);
         }
-        self.wake_commit_lane(number);
+        self.wake_commit_worker(number);
     }
 }

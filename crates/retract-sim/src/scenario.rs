@@ -38,6 +38,8 @@ pub(crate) struct Scenario {
     pub setup: Setup,
     machines: usize,
     peers_per_machine: usize,
+    /// The peers of a machine are the lanes of one process.
+    has_lanes: bool,
     offices: usize,
     /// The owners of laptops.
     laptops: Vec<&'static str>,
@@ -92,11 +94,13 @@ impl Scenario {
         let faults_until = rng.u64(5 * SECOND..20 * SECOND);
         let walk_documents = [1, 3, tuning.walk_documents][faults_until as usize % 3];
         let small_cluster = if faults_until.is_multiple_of(4) { 2 } else { tuning.small_cluster };
-        let tuning = Tuning { small_cluster, walk_documents, ..tuning };
+        let pack_documents = [1, 2, tuning.pack_documents][faults_until as usize / 7 % 3];
+        let tuning = Tuning { small_cluster, walk_documents, pack_documents, ..tuning };
         let mut scenario = Scenario {
             setup: Setup { tuning, store, disk_latency: 100..one_of(rng, &[300, 3 * MS, 20 * MS]) },
             machines: rng.usize(3..7),
             peers_per_machine: one_of(rng, &[1, 1, 2, 3]),
+            has_lanes: !(faults_until / 60).is_multiple_of(3),
             offices: one_of(rng, &[0, 0, 0, 2, 3]),
             laptops: Vec::from_iter((rng.u8(..4) == 0).then_some(LAPTOP_OWNER)),
             documents: rng.usize(1..4 - matters),
@@ -131,8 +135,12 @@ impl Scenario {
     pub fn start_machine(&self, world: &mut World, machine: usize, join: &[usize]) {
         let office = machine.checked_rem(self.offices).map_or(String::new(), |office| format!("office{office}"));
         let (skew_ms, clock_rate) = (world.rng.i64(-MOST_SKEW_MS..MOST_SKEW_MS), world.rng.u64(980..1020));
-        for _ in 0..world.rng.usize(1..=self.peers_per_machine) {
+        for lane in 0..world.rng.usize(1..=self.peers_per_machine) {
             let peer = world.add_peer(&self.setup, machine, join, |profile| profile.office = office.clone());
+            // The first three are named in lists to join before they exist.
+            if self.has_lanes && lane > 0 && peer > 2 {
+                world.set_address(peer, world.peers[peer - lane].config.me.of_lane(lane).address);
+            }
             (world.peers[peer].skew_ms, world.peers[peer].clock_rate) = (skew_ms, clock_rate);
             world.start(peer);
         }
@@ -191,6 +199,7 @@ impl Scenario {
         read_every_replica(&sim, &desks, &firm, &docs).await;
         firm.check_revocation().await;
         inspector.check_dismissals().await;
+        inspector.check_wall().await;
 
         // These reads count as final too, so the checker wants the same versions, runs and reports from them. Only the
         // new cluster's list of holders may have been added.
@@ -199,6 +208,7 @@ impl Scenario {
             self.restore_to_new_cluster(&mut sim.world());
             self.await_repair(&sim, &docs, "a restore").await;
             read_every_replica(&sim, &desks, &firm, &docs).await;
+            inspector.check_wall().await;
             before.into_iter().for_each(|(doc, version)| sim.world().overlook_new_holders(doc, &version));
         }
         if self.files > 0 {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use retract_service::access::{Claims, Gate};
-use ring::signature::{Ed25519KeyPair, KeyPair};
+use ring::signature::Ed25519KeyPair;
 
 static KEY: LazyLock<Ed25519KeyPair> = LazyLock::new(key);
 
@@ -16,7 +16,7 @@ pub(crate) fn notary() -> retract_sync::Notary {
 }
 
 pub(crate) fn gate() -> Gate {
-    Gate::new(KEY.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
+    Gate::of_server(key())
 }
 
 pub(crate) fn sign(claims: &Claims) -> String {

@@ -40,12 +40,12 @@ fn growing_file(folder: &Path, appends: usize) -> std::io::Result<Vec<Duration>>
     (0..COMMITS).map(commit).collect()
 }
 
-/// Runs both lanes as a peer does. A snapshot of `snapshot_bytes` is asked for every 50 commits, unless that is 0.
+/// Runs both workers as a peer does. A snapshot of `snapshot_bytes` is asked for every 50 commits, unless that is 0.
 fn commits(folder: &Path, appends: usize, snapshot_bytes: usize) -> Result<Vec<Duration>, retract_store::Error> {
     let disk = Folder::lock(folder)?;
     let (mut store, _) = Store::open(disk.clone(), Options::default())?;
     let ((jobs, queue), (done, finished)) = (mpsc::channel::<retract_store::Job>(), mpsc::channel());
-    let lane = std::thread::spawn(move || queue.into_iter().try_for_each(|job| done.send(job.run(&disk))).is_ok());
+    let worker = std::thread::spawn(move || queue.into_iter().try_for_each(|job| done.send(job.run(&disk))).is_ok());
     let mut times = Vec::new();
     for number in 1..=COMMITS {
         let ticket = number as u64;
@@ -60,10 +60,10 @@ fn commits(folder: &Path, appends: usize, snapshot_bytes: usize) -> Result<Vec<D
         }
         store.commit();
         times.push(began.elapsed());
-        std::iter::from_fn(|| store.poll_job()).for_each(|job| jobs.send(job).expect("the lane runs"));
+        std::iter::from_fn(|| store.poll_job()).for_each(|job| jobs.send(job).expect("the worker runs"));
     }
     drop(jobs);
-    assert!(lane.join().is_ok_and(|sent_all| sent_all));
+    assert!(worker.join().is_ok_and(|sent_all| sent_all));
     Ok(times)
 }
 

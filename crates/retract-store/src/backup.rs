@@ -55,10 +55,7 @@ pub fn backup_with_revocations(
     growth_in: impl Fn(&[u8]) -> Vec<u8>,
     out: impl Write,
 ) -> Result<Copied, Error> {
-    let (mut copied, mut out) = (Copied::default(), Writer::begin(out)?);
-    if !revoked.is_empty() {
-        out.put(Kind::Revocations, DocKey::default(), &pack(revoked))?;
-    }
+    let (mut copied, mut out) = (Copied::default(), begin(revoked, out)?);
     let mut unseen = view::walk(disk, |doc, stored, summary| {
         let (Salvage { document, loose }, problem) = stored.salvage();
         let growth = growth_in(if problem.is_none() { summary } else { &[] });
@@ -95,6 +92,20 @@ pub fn backup_with_revocations(
     }
     out.end()?;
     Ok(copied)
+}
+
+/// A backup that holds no documents.
+pub fn backup_only_revocations(revoked: &BTreeSet<String>, out: impl Write) -> Result<(), Error> {
+    Ok(begin(revoked, out)?.end()?)
+}
+
+fn begin<W: Write>(revoked: &BTreeSet<String>, out: W) -> io::Result<Writer<W>> {
+    let mut out = Writer::begin(out)?;
+    // A reader takes an empty entry for damage.
+    if !revoked.is_empty() {
+        out.put(Kind::Revocations, DocKey::default(), &pack(revoked))?;
+    }
+    Ok(out)
 }
 
 fn put_copy(
@@ -134,7 +145,7 @@ pub fn restore<D: Disk>(from: impl Read, store: &mut Store<D>) -> Result<Copied,
     let version = |summary: &[u8]| (!summary.is_empty()).then(Version::default);
     restore_with_summaries(
         from,
-        store,
+        std::slice::from_mut(store),
         Summaries { version, with_growth: |summary, _| summary.to_vec(), has_alarm: |_| false },
     )
 }
@@ -150,18 +161,23 @@ pub struct Summaries {
     pub has_alarm: fn(&Document) -> bool,
 }
 
+/// `stores` are a server's lanes. A document goes to the last that holds it, so that a damaged copy is mended where it is, or else to the first.
 pub fn restore_with_summaries<D: Disk>(
     from: impl Read,
-    store: &mut Store<D>,
+    stores: &mut [Store<D>],
     summaries: Summaries,
 ) -> Result<Copied, Error> {
-    store.check_unfailed()?;
+    stores.iter().try_for_each(Store::check_unfailed)?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
-    let mut mark = Some(Request::PutBlob { name: RESTORED.into(), bytes: vec![1] });
-    let mut last_growth = None::<Entry>;
+    let (mut marked, mut last_growth) = (BTreeSet::new(), None::<Entry>);
     while let Some(entry) = reader.next()? {
         let growth = last_growth.take().filter(|it| it.doc == entry.doc).map(|it| it.body);
-        mark.take().map(|mark| ask(store, mark)).transpose()?;
+        let is_of_document = !matches!(entry.kind, Kind::Revocations | Kind::Elsewhere);
+        let lane = stores.iter().rposition(|store| is_of_document && store.holds(&entry.doc)).unwrap_or(0);
+        let store = &mut stores[lane];
+        if marked.insert(lane) {
+            ask(store, Request::PutBlob { name: RESTORED.into(), bytes: vec![1] })?;
+        }
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
             Kind::Elsewhere => {

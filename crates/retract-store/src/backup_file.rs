@@ -1,4 +1,10 @@
 //! The entries of a backup, and finding them again in a file that is damaged anywhere.
+//!
+//! **A backup** is the header and a list of entries: kind (1 byte), document (16), body length (8), a checksum of those
+//! and the body (4), and the body. Kind 1 holds a snapshot. Kind 3 holds changes of a damaged document whose parents
+//! could not be read, each after a 4-byte length. Kind 4 holds the revocations, in the same way. Kind 5 holds the
+//! 16-byte IDs of the documents that the log shows leaving the peer. Kind 6 holds the snapshot of a moved copy. Kind 2
+//! ends the file, and holds the number of entries before it.
 
 use std::io::{self, Read, Write};
 

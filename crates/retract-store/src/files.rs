@@ -1,4 +1,21 @@
 //! The files of a store's folder: their names, their common header, and writing one whole or not at all.
+//!
+//! Files are written at version 3. Versions 1 and 2 have the same layout, but no memos. Numbers are little-endian, and
+//! checksums are CRC-32. Every file but a witness, backups included, starts with:
+//!
+//! | Bytes | Field |
+//! | --- | --- |
+//! | 8 | `retract\0` |
+//! | 4 | Format version |
+//! | 4 | Checksum of those 12 bytes |
+//!
+//! A peer refuses to start on a log of a later version, and changes nothing. The changes, snapshots, summaries and
+//! blobs inside carry versions of their own, and a release that raises one of those raises this one. Opening a folder,
+//! to run a peer or to restore, makes the `span-` file and then writes the present version into the log's newest
+//! segment. From then on earlier releases refuse the folder.
+//!
+//! **A snapshot, moved copy or blob** is the header, the body, and a checksum of the file's name and the body. A moved
+//! copy's body is a snapshot, which may be empty, and then changes, each after a 4-byte length.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -7,6 +24,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use crate::disk::is_obstacle;
+use crate::pack::Pack;
 use crate::reading::{patiently, read_around_errors};
 use crate::span::Span;
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
@@ -31,6 +49,7 @@ pub(crate) enum Name {
         doc: DocKey,
         generation: u64,
     },
+    Pack(Pack),
     /// A copy that was handed on, on that day since 1970.
     Moved {
         id: [u8; 16],
@@ -45,6 +64,10 @@ pub(crate) enum Name {
 impl Name {
     pub fn segment(&self) -> Option<u64> {
         if let Name::Segment(number) = self { Some(*number) } else { None }
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        matches!(self, Name::Snapshot { .. } | Name::Pack(_))
     }
 
     /// `None` for a file that is not the store's.
@@ -62,6 +85,10 @@ impl Name {
                 let doc = u128::from_str_radix(doc, 16).ok()?.to_be_bytes();
                 Name::Snapshot { doc, generation: generation.parse().ok().filter(|it| (1..MAX_COUNT).contains(it))? }
             }
+            Some(("pack", rest)) => {
+                let (number, bytes) = rest.split_once('-')?;
+                Name::Pack(Pack { number: number.parse().ok()?, bytes: bytes.parse().ok()? })
+            }
             Some(("moved", rest)) => {
                 let (doc, day) = rest.split_once('-')?;
                 Name::Moved { id: u128::from_str_radix(doc, 16).ok()?.to_be_bytes(), day: day.parse().ok()? }
@@ -78,6 +105,7 @@ impl fmt::Display for Name {
             Name::Segment(number) => write!(f, "log-{number:010}"),
             Name::Witness(number) => write!(f, "witness-{number:010}"),
             Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
+            Name::Pack(Pack { number, bytes }) => write!(f, "pack-{number}-{bytes}"),
             Name::Moved { id, day } => write!(f, "moved-{}-{day}", hex(id)),
             Name::Blob(name) => write!(f, "blob-{name}"),
             Name::Span(Span { first, last }) => write!(f, "span-{first}-{last}"),

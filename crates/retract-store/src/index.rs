@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use retract_text::{Head, Version};
 
 use crate::files::{MAX_COUNT, Name};
+use crate::pack::Slot;
 use crate::record::{self, Fields, Place};
 use crate::{DocKey, Listed, Ticket};
 
 /// Stands for the appends that a summary describes, if the document has gained a snapshot with more.
 pub(crate) const OUTDATED: u64 = u64::MAX;
+
+/// Set in a stored generation if a [`Slot`] follows.
+const PACKED: u64 = 1 << 63;
 
 pub(crate) type Index = BTreeMap<DocKey, Entry>;
 
@@ -35,6 +39,8 @@ pub(crate) struct Entry {
 pub(crate) struct Note {
     /// Names the snapshot's file. 0 means that there is none.
     pub generation: u64,
+    /// Set if it is in a pack instead. It may then end in changes, or be nothing else.
+    pub slot: Option<Slot>,
     /// How many appends the snapshot replaces.
     pub replaced: u64,
     /// How many appends the summary describes.
@@ -55,10 +61,17 @@ pub(crate) struct Appended {
 }
 
 impl Note {
+    /// The one that has the snapshot.
+    pub fn file(&self, doc: DocKey) -> Option<Name> {
+        let own = (self.generation != 0).then_some(Name::Snapshot { doc, generation: self.generation });
+        self.slot.map(|slot| Name::Pack(slot.pack)).or(own)
+    }
+
     pub fn put(&self, out: &mut Vec<u8>) {
-        for number in [self.generation, self.replaced, self.summarized] {
+        for number in [self.generation | self.slot.map_or(0, |_| PACKED), self.replaced, self.summarized] {
             out.extend_from_slice(&number.to_le_bytes());
         }
+        self.slot.inspect(|slot| slot.put(out));
         if let Some(version) = &self.restored {
             record::put_change(out, version.to_string().as_bytes());
         }
@@ -68,6 +81,8 @@ impl Note {
     pub fn parse(body: &[u8], count: u64) -> Option<Note> {
         let mut fields = Fields(body);
         let (generation, replaced, summarized) = (fields.u64()?, fields.u64()?, fields.u64()?);
+        let slot = if generation & PACKED == 0 { None } else { Some(Slot::parse(&mut fields)?) };
+        let generation = generation & !PACKED;
         let restored = match summarized {
             OUTDATED => {
                 let version = fields.u32().and_then(|len| fields.take(len as usize))?;
@@ -77,6 +92,7 @@ impl Note {
         };
         (generation < MAX_COUNT && replaced <= count).then(|| Note {
             generation,
+            slot,
             replaced,
             summarized,
             restored,
@@ -87,16 +103,17 @@ impl Note {
 
 impl Entry {
     pub fn snapshot(&self, doc: DocKey) -> Option<Name> {
-        (self.note.generation != 0).then_some(Name::Snapshot { doc, generation: self.note.generation })
+        self.note.file(doc)
     }
 
-    pub fn set_note(&mut self, note: Note) {
+    /// Gives the one before.
+    pub fn set_note(&mut self, note: Note) -> Note {
         let replaced = self.tail.partition_point(|appended| appended.count <= note.replaced);
         if replaced > 0 {
             // A new list, so that an idle document does not keep the room that its longest tail took.
             self.tail = self.tail[replaced..].to_vec();
         }
-        self.note = note;
+        std::mem::replace(&mut self.note, note)
     }
 
     /// How many appends had a ticket up to `through`, counting those that damage took.
@@ -124,12 +141,15 @@ impl Entry {
         self.tail.first().map(|appended| appended.place.segment).into_iter().chain(self.noted_in).min()
     }
 
+    pub fn has_current_summary(&self) -> bool {
+        !self.note.summary.is_empty() && self.note.summarized == self.count && !self.damaged
+    }
+
     pub fn listed(&self, doc: DocKey) -> Listed {
-        let summary = Some(self.note.summary.clone()).filter(|summary| !summary.is_empty());
         Listed {
             doc,
-            summary_is_current: summary.is_some() && self.note.summarized == self.count && !self.damaged,
-            summary,
+            summary_is_current: self.has_current_summary(),
+            summary: Some(self.note.summary.clone()).filter(|summary| !summary.is_empty()),
             damaged: self.damaged,
         }
     }

@@ -12,6 +12,8 @@ use retract_text::{Head, Version};
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
+use crate::pack::{self, Item, Packed, Slot};
+use crate::packing::Purpose;
 use crate::reading::patiently;
 use crate::record::{self, Place};
 use crate::span::Shift;
@@ -39,6 +41,7 @@ pub(crate) enum Work {
         note: Note,
         bytes: Vec<u8>,
     },
+    Pack(Purpose, Vec<Item>),
     Blob {
         name: String,
         bytes: Vec<u8>,
@@ -78,6 +81,11 @@ pub(crate) enum Outcome {
         through: Ticket,
         note: Note,
     },
+    Pack {
+        purpose: Purpose,
+        asked: Vec<(DocKey, u64)>,
+        packed: Vec<Packed>,
+    },
     Segment,
     Nothing,
     Blocked(String),
@@ -87,6 +95,7 @@ pub(crate) enum Outcome {
 pub(crate) struct Load {
     pub doc: DocKey,
     snapshot: Option<Name>,
+    slot: Option<Slot>,
     pub tail: Vec<Appended>,
     damaged: bool,
     has_summary: bool,
@@ -147,6 +156,10 @@ impl Job {
                 files::write_sealed(disk, &Name::Snapshot { doc: *doc, generation: note.generation }, bytes)?;
                 Outcome::Snapshot { doc: *doc, through: *through, note: note.clone() }
             }
+            Work::Pack(purpose, items) => {
+                let asked = items.iter().map(|item| (item.doc, item.note.generation)).collect();
+                Outcome::Pack { purpose: *purpose, asked, packed: pack::write(disk, items)? }
+            }
             Work::Blob { name, bytes } => {
                 files::write_sealed(disk, &Name::Blob(name.clone()), bytes)?;
                 Outcome::Answer(Completion::BlobStored { name: name.clone() })
@@ -196,6 +209,7 @@ impl Load {
         Load {
             doc,
             snapshot,
+            slot: entry.note.slot,
             tail,
             damaged: entry.damaged,
             has_summary,
@@ -205,6 +219,10 @@ impl Load {
             unnamed_gaps,
             lost,
         }
+    }
+
+    pub fn without_tail(self) -> Self {
+        Self { tail: Vec::new(), ..self }
     }
 
     pub fn run(&self, disk: &impl Disk) -> io::Result<(Stored, Vec<Place>)> {
@@ -220,11 +238,15 @@ impl Load {
         let mut failed = Vec::new();
         let mut stored =
             Stored { damaged: self.damaged, missing: self.gaps, unnamed: self.unnamed_gaps, ..Stored::default() };
+        let mut has_lost_snapshot = false;
         if let Some(name) = &self.snapshot {
-            let read = open(name)?.map_or(Ok(None), |file| files::read_sealed(&*file, name));
-            stored.snapshot = stored.note_reading(read, !self.has_summary && self.restored.is_none());
+            let read = open(name)?.map_or(Ok(None), |file| self.read_snapshot(&*file, name));
+            match stored.note_reading(read, !self.has_summary && self.restored.is_none()) {
+                Some(Stored { snapshot, changes, .. }) => (stored.snapshot, stored.changes) = (snapshot, changes),
+                None => has_lost_snapshot = true,
+            }
         }
-        let restored = self.restored.iter().filter(|_| stored.snapshot.is_none()).flat_map(|it| it.heads());
+        let restored = self.restored.iter().filter(|_| has_lost_snapshot).flat_map(|it| it.heads());
         stored.lost = restored.chain(&self.lost).copied().collect();
         for in_segment in self.tail.chunk_by(|a, b| a.place.segment == b.place.segment) {
             let file = open(&Name::Segment(in_segment[0].place.segment))?;
@@ -237,6 +259,15 @@ impl Load {
             }
         }
         Ok((stored, failed))
+    }
+
+    fn read_snapshot(&self, file: &impl DiskFile, name: &Name) -> io::Result<Option<Stored>> {
+        match self.slot {
+            Some(slot) => slot.read(file, self.doc),
+            None => {
+                Ok(files::read_sealed(file, name)?.map(|bytes| Stored { snapshot: Some(bytes), ..Stored::default() }))
+            }
+        }
     }
 
     fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> io::Result<Option<Vec<Vec<u8>>>> {

@@ -1,8 +1,8 @@
-//! A peer's durable state. No threads or clocks: the caller runs two lanes.
+//! A peer's durable state. No threads or clocks: the caller runs two workers.
 //!
-//! The *commit lane* owns the [`Store`]. It calls [`Store::submit`] for every waiting [`Request`] and
+//! The *commit worker* owns the [`Store`]. It calls [`Store::submit`] for every waiting [`Request`] and
 //! [`Store::finish`] for every [`Finished`] job, then [`Store::commit`], which makes them durable together.
-//! It passes what [`Store::poll_job`] gives to the *bulk lane*, which calls [`Job::attempt`] **one at a time, in order**
+//! It passes what [`Store::poll_job`] gives to the *bulk worker*, which calls [`Job::attempt`] **one at a time, in order**
 //! and sends each result back. Snapshots are read and written there, so that they never hold up a commit.
 
 mod appends;
@@ -20,6 +20,8 @@ mod memory;
 mod memos;
 mod messages;
 mod moved;
+mod pack;
+mod packing;
 mod reading;
 mod record;
 mod recovery;
@@ -30,8 +32,8 @@ mod witness;
 
 pub use appends::Appends;
 pub use backup::{
-    Copied, HEARD, RESTORED, Summaries, backup, backup_with_revocations, restore, restore_with_summaries,
-    restored_revocations, revocations_by_backup,
+    Copied, HEARD, RESTORED, Summaries, backup, backup_only_revocations, backup_with_revocations, restore,
+    restore_with_summaries, restored_revocations, revocations_by_backup,
 };
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{LacksSome, Problem, Verified, operations_with, receive_in_any_order, verify, verify_with_summaries};
@@ -39,6 +41,7 @@ pub use job::{Blocked, Finished, Job};
 pub use memory::MemoryDisk;
 pub use memos::MemoName;
 pub use messages::*;
+pub use moved::has_moved_copies;
 pub use reading::PastErrors;
 pub use store::{LOST_LOG, Options, Store};
 pub use view::{for_each_document, read_blobs};

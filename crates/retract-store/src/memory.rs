@@ -46,6 +46,7 @@ struct State {
     blocked: bool,
     lacks_links: bool,
     durable_state: Rc<()>,
+    syncs: u64,
 }
 
 /// One step that happens whole or not at all: a name goes, a name comes, or both.
@@ -82,6 +83,11 @@ impl MemoryDisk {
     /// The same allocation for as long as [`Self::durable_copy`] gives the same bytes.
     pub fn durable_state(&self) -> Rc<()> {
         self.0.borrow().durable_state.clone()
+    }
+
+    /// How many times files have been synced.
+    pub fn syncs(&self) -> u64 {
+        self.0.borrow().syncs
     }
 
     fn alter_durably(&self) {
@@ -251,6 +257,7 @@ impl DiskFile for MemoryFile {
         let contents = &mut *self.contents.borrow_mut();
         self.disk.spend().inspect_err(|_| contents.abandoned.append(&mut contents.unsynced))?;
         self.disk.alter_durably();
+        self.disk.0.borrow_mut().syncs += 1;
         contents.abandoned.clear();
         contents.unsynced.drain(..).for_each(|(offset, bytes)| write_into(&mut contents.durable, offset, &bytes));
         Ok(())

@@ -30,6 +30,11 @@ pub enum Request {
     /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first, or an earlier request for it
     /// named a later ticket. An empty summary counts as none.
     Snapshot { doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8> },
+    /// Lets this many documents or more share a file, which releases up to 0.6.0 cannot read. Has no answer.
+    AllowPacks { least: usize },
+    /// Answers [`Completion::PackWanted`] with those of its documents for which no snapshot is being made. A later
+    /// [`Request::Snapshot`] must replace all the appends that they have now.
+    Pack { docs: Vec<DocKey> },
     /// Keeps the files that hold the document now, under second names that the store never removes. For bytes that
     /// could not be read or applied, before a snapshot or a drop replaces them. Has no answer.
     SetAside { doc: DocKey },
@@ -74,6 +79,11 @@ pub enum Completion {
     /// [`Request::Drop`] soon. Few are outstanding at a time, and an ignored one is repeated as the log grows.
     SnapshotWanted {
         doc: DocKey,
+    },
+    /// Their tails keep an old log segment from going. The store can move those itself if their summaries are current, and
+    /// waits for one [`Request::Pack`].
+    PackWanted {
+        docs: Vec<DocKey>,
     },
     /// A file cannot be opened or named, for want of permission or descriptors. Loads, snapshots and blobs wait, and
     /// nothing is lost. Ended by [`Completion::Unblocked`] or [`Completion::Failed`].

@@ -34,6 +34,10 @@ pub(crate) fn expire(disk: &impl Disk, before_day: u64) -> io::Result<()> {
     files::list(disk)?.into_iter().filter(is_old).try_for_each(|name| job::remove(disk, &name))
 }
 
+pub fn has_moved_copies(disk: &impl Disk) -> io::Result<bool> {
+    Ok(files::list(disk)?.iter().any(|name| matches!(name, Name::Moved { .. })))
+}
+
 /// What to tell the operator if [`read`] fails.
 pub(crate) fn problem(name: &Name, cause: &io::Error) -> String {
     format!(

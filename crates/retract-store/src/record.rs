@@ -1,4 +1,25 @@
 //! The log's records, and reading them out of bytes that may be damaged anywhere.
+//!
+//! **A log segment** is the header, records, and zeros. It is filled with zeros before use, so a commit changes no file
+//! system metadata.
+//!
+//! | Bytes | Field of a record |
+//! | --- | --- |
+//! | 4 | Checksum of the segment's number and the record's offset (8 bytes each), and the next 33 bytes |
+//! | 4 | Checksum of the body |
+//! | 4 | Length of the body |
+//! | 1 | Kind, plus `0x80` on the first record of a commit |
+//! | 16 | Document |
+//! | 8 | Count: how many appends the document has had |
+//! | | Body |
+//!
+//! | Kind | Body | Meaning |
+//! | --- | --- | --- |
+//! | 1, Begin | None | Opens a segment. The count is the offset at which the segment before ended. |
+//! | 2, Changes | Changes, each after a 4-byte length | The document's next append |
+//! | 3, Note | Snapshot generation, appends that it replaces, appends summarised (8 bytes each), summary | Replaces the document's previous note. After a restore the third number is 2⁶⁴ − 1, and the snapshot's version follows it, after a 4-byte length. If the generation has its top bit set, the snapshot is in a pack, whose number (8 bytes) and length and the record's offset and length (4 each) follow the three numbers. |
+//! | 4, Drop | None | This peer no longer holds the document. |
+//! | 5, Memo | Any, or none to erase it | Replaces the last memo of its name, which stands in the place of a document. It holds a promise or a vote about a key. Backups leave it out. |
 
 use crate::DocKey;
 use crate::files::MAX_COUNT;

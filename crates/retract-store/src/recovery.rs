@@ -20,12 +20,15 @@
 //! or if its snapshot's file is gone. Where the witness is lost too, damage to the very last commit looks like a torn tail,
 //! and a document whose last records are gone, headers and all, is merely as it was before them, like one on an old disk.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::io;
 
 use crate::files::{self, Name};
 use crate::findings::Findings;
-use crate::index::{Appended, Index, Note};
+use crate::index::{Appended, Entry, Index, Note};
 use crate::memos::Memos;
+use crate::pack::Slot;
 use crate::reading::Readable;
 use crate::record::{self, Header, Kind, Place, Remains};
 use crate::span::Span;
@@ -89,6 +92,8 @@ pub(crate) struct Replay {
     index: Index,
     memos: Memos,
     dropped: BTreeSet<DocKey>,
+    /// The documents of the notes that are damaged.
+    unnoted: BTreeSet<DocKey>,
     /// All since the start of the newest commit. It is judged when another starts, or when the log ends.
     undecided: Vec<Found>,
     /// Where the last record that was applied ends, and whether anything was skipped since.
@@ -180,14 +185,15 @@ impl Replay {
     }
 
     /// `log_names` are the folder's files when the segments were opened, and `names` those now. Both are sorted.
-    /// A snapshot among the first that `is_open` can still be read.
+    /// A snapshot among the first that `is_open` can still be read. `scan` gives what is in the packs.
     pub fn finish(
         mut self,
         log_names: &[Name],
         names: &[Name],
         has_lost_span: bool,
         is_open: impl Fn(&Name) -> bool,
-    ) -> Replayed {
+        scan: impl FnOnce() -> io::Result<Vec<(DocKey, u64, Slot)>>,
+    ) -> io::Result<Replayed> {
         let start = self.undecided.first().map(Found::place);
         let (end, torn_bytes) = if self.uncut.is_some_and(|uncut| start.is_none_or(|start| start < uncut)) {
             self.settle();
@@ -216,10 +222,15 @@ impl Replay {
         // A gap after the last record is not seen again, since the log goes on from that record.
         let last_gap = self.damage.untraced().0.pop_last();
         has_lost_log |= matches!((end, last_gap), (End::Commit(_, end), Some(gap)) if gap.segment > end.segment);
-        self.find_damaged_documents(names, is_open);
+        // A pack has outdated records too, so it is searched only for the documents that may have lost a note.
+        let is_any_unnoted = has_lost_log || self.end.is_none() || !self.damage.untraced().0.is_empty();
+        let mut packed = if is_any_unnoted || !self.unnoted.is_empty() { scan()? } else { Vec::new() };
+        packed.retain(|(doc, ..)| is_any_unnoted || self.unnoted.contains(doc));
+        packed.retain(|(doc, ..)| self.index.contains_key(doc) || !self.dropped.contains(doc));
+        self.find_damaged_documents(names, packed, is_open);
         let Self { index, memos, mut dropped, damage, damaged_segments, unlisted, .. } = self;
         dropped.retain(|doc| !index.contains_key(doc));
-        Replayed { index, memos, dropped, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
+        Ok(Replayed { index, memos, dropped, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted })
     }
 
     fn cut_torn_tail(&mut self) -> (End, u64) {
@@ -271,7 +282,8 @@ impl Replay {
                         match kind {
                             Kind::Changes => self.count_lost_append(doc, entries),
                             Kind::Drop => self.drop_document(doc),
-                            Kind::Begin | Kind::Note | Kind::Memo => {}
+                            Kind::Note => _ = self.unnoted.insert(doc),
+                            Kind::Begin | Kind::Memo => {}
                         }
                     }
                 }
@@ -341,7 +353,12 @@ impl Replay {
         }
     }
 
-    fn find_damaged_documents(&mut self, names: &[Name], is_open: impl Fn(&Name) -> bool) {
+    fn find_damaged_documents(
+        &mut self,
+        names: &[Name],
+        packed: Vec<(DocKey, u64, Slot)>,
+        is_open: impl Fn(&Name) -> bool,
+    ) {
         let exists = |name: &Name| names.binary_search(name).is_ok() || is_open(name);
         for (&doc, entry) in &mut self.index {
             entry.damaged = entry.has_gaps() || entry.snapshot(doc).is_some_and(|name| !exists(&name));
@@ -349,14 +366,22 @@ impl Replay {
         // A snapshot that no note names is normally left over from a crash. But damage may have taken its note,
         // and then it can be the only copy.
         let suspect = self.end.is_none() || !self.damage.is_empty();
-        for name in names.iter().rev() {
-            let &Name::Snapshot { doc, generation } = name else { continue };
+        let own_files = names.iter().filter_map(|name| match *name {
+            Name::Snapshot { doc, generation } => Some((doc, generation, None)),
+            _ => None,
+        });
+        let mut found =
+            Vec::from_iter(own_files.chain(packed.into_iter().map(|(doc, it, slot)| (doc, it, Some(slot)))));
+        found.sort_unstable_by_key(|(doc, generation, _)| Reverse((*doc, *generation)));
+        for (doc, generation, slot) in found {
             let known = self.index.get(&doc);
-            let has_snapshot = known.and_then(|entry| entry.snapshot(doc)).is_some_and(|name| exists(&name));
-            if !has_snapshot && (suspect || known.is_some_and(|entry| entry.damaged)) {
+            // A record outlasts the snapshot that replaces it, and the tail between them does not.
+            let is_outdated = |it: &&Entry| it.note.slot.is_some() && it.has_gaps() && it.note.generation < generation;
+            let kept = known.filter(|it| !is_outdated(it)).and_then(|entry| entry.snapshot(doc));
+            if !kept.is_some_and(|name| exists(&name)) && (suspect || known.is_some_and(|entry| entry.damaged)) {
                 let entry = self.index.entry(doc).or_default();
                 // It may hold any of the appends that are missing.
-                entry.note = Note { generation, summarized: entry.count, ..Note::default() };
+                entry.note = Note { generation, slot, summarized: entry.count, ..Note::default() };
                 entry.noted_in = None;
                 entry.damaged = true;
             }

@@ -1,4 +1,4 @@
-//! The commit lane: turns requests into records and jobs, and answers only for what has been synced.
+//! The commit worker: turns requests into records and jobs, and answers only for what has been synced.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,6 +16,8 @@ use crate::index::{Appended, Entry, Index, Note, OUTDATED};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
 use crate::memos::{MemoName, Memos};
+use crate::pack::{self, Item, Source};
+use crate::packing::{Packs, is_litter};
 use crate::reading::{Readable, patiently, read_around_errors};
 use crate::record::{Kind, Place};
 use crate::recovery::{End, Replay, Replayed};
@@ -62,7 +64,8 @@ pub struct Store<D: Disk> {
     log: Log<D::File>,
     pub(crate) index: Index,
     memos: Memos,
-    cleaner: Cleaner,
+    pub(crate) cleaner: Cleaner,
+    pub(crate) packs: Packs,
     met: Met,
     /// The untraced stretches that the start found.
     untraced: Met,
@@ -71,12 +74,12 @@ pub struct Store<D: Disk> {
     /// The segments before the one being written, oldest first.
     closed_segments: VecDeque<u64>,
     next_segment: NextSegment,
-    last_generation: u64,
+    pub(crate) last_generation: u64,
     pub(crate) last_ticket: Ticket,
     /// What waits for the commit: the newest append's ticket, other answers, and jobs.
     ticket: Option<Ticket>,
     staged_answers: Vec<Completion>,
-    staged_jobs: Vec<Work>,
+    pub(crate) staged_jobs: Vec<Work>,
     /// What no longer depends on it.
     answers: Vec<Completion>,
     jobs: VecDeque<Work>,
@@ -100,10 +103,11 @@ impl<D: Disk> Store<D> {
         if stored_span.is_none() && !has_lost_span {
             Shift { from: None, to: *stored_span.insert(Span::EMPTY) }.store(&disk)?;
         }
-        let litter: Vec<&Name> = names.iter().filter(|name| is_litter(name, &index)).collect();
+        let packs = Packs::of(&index);
+        let litter: Vec<&Name> = names.iter().filter(|name| is_litter(name, &index, &packs)).collect();
         if !recovered.damage.is_empty() {
             // The note that made such a snapshot the newest may be what was damaged.
-            let doubtful = litter.iter().copied().filter(|name| matches!(name, Name::Snapshot { .. }));
+            let doubtful = litter.iter().copied().filter(|name| name.has_snapshots());
             files::set_aside(&disk, damaged_segments.iter().chain(doubtful))?;
         }
         let untraced = damage.untraced();
@@ -141,7 +145,8 @@ impl<D: Disk> Store<D> {
         let unnoted = index.iter().filter(|(_, entry)| entry.note.generation != 0 && entry.noted_in.is_none());
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
-            cleaner: Cleaner::plan(&index, log.durable.segment, &options),
+            cleaner: Cleaner::default(),
+            packs,
             met: damage.places(),
             untraced,
             span,
@@ -163,6 +168,7 @@ impl<D: Disk> Store<D> {
             failure: None,
             jobs_broken: Arc::default(),
         };
+        store.cleaner.plan(&store.index, last, &store.options);
         rescued.into_iter().for_each(|doc| store.put_note(doc));
         store.log.commit()?;
         if store.met != Met::decode(recovered.blobs.remove(Met::BLOB)) {
@@ -171,7 +177,7 @@ impl<D: Disk> Store<D> {
         Ok((store, recovered))
     }
 
-    /// Stores a blob before returning. For start-up, before the lanes run.
+    /// Stores a blob before returning. For start-up, before the workers run.
     pub fn put_blob_now(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         Ok(files::write_sealed(&self.disk, &Name::Blob(name.into()), bytes)?)
     }
@@ -210,6 +216,8 @@ impl<D: Disk> Store<D> {
             Request::Snapshot { doc, through, bytes, summary } => {
                 self.start_snapshot(doc, through, bytes, Contents::Summarized(summary))
             }
+            Request::AllowPacks { least } => self.packs.least = Some(least.max(1)),
+            Request::Pack { docs } => self.pack_tails(docs),
             Request::SetAside { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::SetAside(entry.files(doc))))
             }
@@ -223,7 +231,8 @@ impl<D: Disk> Store<D> {
             Request::Drop { doc } => {
                 if let Some(entry) = self.index.remove(&doc) {
                     self.log.put(Kind::Drop, doc, 0, |_| {});
-                    self.staged_jobs.extend(entry.snapshot(doc).map(Work::Remove));
+                    self.packs.moving.remove(&doc);
+                    self.release(doc, &entry.note);
                 }
             }
             Request::PutBlob { name, bytes } => self.staged_jobs.push(Work::Blob { name, bytes }),
@@ -249,7 +258,11 @@ impl<D: Disk> Store<D> {
             Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),
             _ if self.failure.is_some() => {}
             Ok(Outcome::Answer(answer)) => self.answers.push(answer),
-            Ok(Outcome::Snapshot { doc, through, note }) => self.adopt_snapshot(doc, through, note),
+            Ok(Outcome::Snapshot { doc, through, note }) => {
+                self.packs.snapshot_jobs -= 1;
+                self.adopt_snapshot(doc, through, note);
+            }
+            Ok(Outcome::Pack { purpose, asked, packed }) => self.adopt_pack(purpose, asked, packed),
             Ok(Outcome::Segment) => self.next_segment = NextSegment::Ready,
             Ok(Outcome::Blocked(reason)) if !was_blocked => self.answers.push(Completion::Blocked { reason }),
             Ok(Outcome::Blocked(_) | Outcome::Nothing) => {}
@@ -280,7 +293,7 @@ impl<D: Disk> Store<D> {
         self.jobs.pop_front().map(|work| Job { work, broken: self.jobs_broken.clone() })
     }
 
-    /// Runs both lanes on this thread until nothing is left to do. For tools, where nobody waits on a commit.
+    /// Runs both workers on this thread until nothing is left to do. For tools, where nobody waits on a commit.
     pub fn settle(&mut self) -> Vec<Completion> {
         let mut answers = self.commit();
         while let Some(job) = self.poll_job() {
@@ -298,7 +311,9 @@ impl<D: Disk> Store<D> {
     }
 
     fn try_commit(&mut self) -> io::Result<()> {
-        let step = self.cleaner.step(&self.index);
+        self.write_gathered();
+        self.rewrite_sparse_packs();
+        let step = self.cleaner.step(&self.index, self.packs.least);
         for doc in step.copy_notes {
             self.put_note(doc);
         }
@@ -311,6 +326,7 @@ impl<D: Disk> Store<D> {
         self.answers.extend(self.ticket.take().map(|through| Completion::Durable { through }));
         self.answers.append(&mut self.staged_answers);
         self.answers.extend(step.want_snapshots.into_iter().map(|doc| Completion::SnapshotWanted { doc }));
+        self.answers.extend(step.want_pack.map(|docs| Completion::PackWanted { docs }));
         self.advance_segments()
     }
 
@@ -330,7 +346,7 @@ impl<D: Disk> Store<D> {
                 };
                 self.closed_segments.push_back(end.segment);
                 self.next_segment = NextSegment::Absent;
-                self.cleaner = Cleaner::plan(&self.index, end.segment + 1, &self.options);
+                self.cleaner.plan(&self.index, end.segment + 1, &self.options);
             }
             _ => {}
         }
@@ -379,22 +395,27 @@ impl<D: Disk> Store<D> {
             Contents::Summarized(summary) => (replaced, None, summary),
             Contents::Restored(version, summary) => (OUTDATED, Some(Box::new(version)), summary),
         };
-        let note = Note { generation: self.last_generation, replaced, summarized, restored, summary };
-        self.staged_jobs.push(Work::Snapshot { doc, through, note, bytes });
+        let note = Note { generation: self.last_generation, slot: None, replaced, summarized, restored, summary };
+        self.packs.moving.remove(&doc);
+        self.packs.gathered.push_back(Item { doc, note, source: Source::Snapshot(through, bytes) });
     }
 
     /// The file is durable. It counts once its note is, and only then does the file before it go.
-    fn adopt_snapshot(&mut self, doc: DocKey, through: Ticket, note: Note) {
+    pub(crate) fn adopt_snapshot(&mut self, doc: DocKey, through: Ticket, note: Note) {
         let generation = note.generation;
         let Some(entry) = self.index.get_mut(&doc).filter(|entry| entry.writing.contains(&generation)) else {
-            return self.staged_jobs.push(Work::Remove(Name::Snapshot { doc, generation }));
+            return self.release(doc, &note);
         };
         entry.writing.retain(|&other| other != generation);
-        self.staged_jobs.extend(entry.snapshot(doc).map(Work::Remove));
-        entry.set_note(note);
         entry.damaged = false;
-        self.put_note(doc);
+        self.replace_note(doc, note);
         self.staged_answers.push(Completion::SnapshotStored { doc, through });
+    }
+
+    pub(crate) fn replace_note(&mut self, doc: DocKey, note: Note) {
+        let old = self.index.get_mut(&doc).expect("only indexed documents have notes").set_note(note);
+        self.release(doc, &old);
+        self.put_note(doc);
     }
 
     fn note_met(&mut self, places: Vec<Place>) {
@@ -438,15 +459,8 @@ fn replay(disk: &impl Disk, names: &[Name], has_lost_span: bool) -> Result<Repla
         replay.read_segment(number, &read, &Testimony::read(disk, number))?;
         (has_read_any, unread) = (has_read_any || read.has_read_any, read.unread.or(unread));
     }
-    unread
-        .filter(|_| !has_read_any)
-        .map_or_else(|| Ok(replay.finish(names, names, has_lost_span, |_| false)), |(_, cause)| Err(cause.into()))
-}
-
-fn is_litter(name: &Name, index: &Index) -> bool {
-    match name {
-        Name::Snapshot { doc, generation } => index.get(doc).is_none_or(|entry| entry.note.generation != *generation),
-        Name::Segment(_) | Name::Witness(_) | Name::Moved { .. } | Name::Blob(_) | Name::Span(_) => false,
-        Name::Unfinished => true,
+    match unread.filter(|_| !has_read_any) {
+        Some((_, cause)) => Err(cause.into()),
+        None => Ok(replay.finish(names, names, has_lost_span, |_| false, || pack::scan(disk, names))?),
     }
 }

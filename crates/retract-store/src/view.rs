@@ -7,6 +7,7 @@ use std::rc::Rc;
 use crate::files::{self, Name};
 use crate::findings::{Damage, Met};
 use crate::job::Load;
+use crate::pack;
 use crate::reading::{Readable, read_around_errors};
 use crate::record::{self, Place};
 use crate::recovery::{Replay, Replayed};
@@ -97,7 +98,7 @@ pub(crate) fn walk(
 
 fn open_snapshots<D: Disk>(disk: &D, names: impl Iterator<Item = Name>, open: &mut OpenFiles<D::File>) {
     let mut opened = Vec::new();
-    for name in names.filter(|name| !open.contains_key(name)) {
+    for name in BTreeSet::from_iter(names.filter(|name| !open.contains_key(name))) {
         match files::open_unless_lost(disk, &name) {
             Ok(file) => opened.extend(file.map(|file| (name, Rc::new(file)))),
             Err(_) => {
@@ -117,7 +118,7 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
         return Err(Error::Invalid("the folder holds no Retract log".into()));
     }
     // A document that leaves once the log has been read must not take its snapshot along.
-    open_snapshots(disk, log_names.iter().filter(|name| matches!(name, Name::Snapshot { .. })).cloned(), &mut open);
+    open_snapshots(disk, log_names.iter().filter(|name| name.has_snapshots()).cloned(), &mut open);
     let read =
         |segment| open.get(&Name::Segment(segment)).map_or(Ok(Readable::default()), |it| read_around_errors(&**it));
     let mut segments = Vec::from_iter(files::segments_ever(&log_names));
@@ -147,8 +148,8 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
     // The second list has the file if a first start has made it meanwhile.
     let is_span_missing = Span::is_missing(disk, &log_names);
     let names = files::list(disk)?;
-    let replayed = replay
-        .finish(&log_names, &names, is_span_missing && Span::among(&names).is_none(), |name| open.contains_key(name));
+    let (has_lost_span, scan) = (is_span_missing && Span::among(&names).is_none(), || pack::scan(disk, &names));
+    let replayed = replay.finish(&log_names, &names, has_lost_span, |name| open.contains_key(name), scan)?;
     Ok((names, replayed, open))
 }
 

@@ -3,6 +3,11 @@
 //! A record is listed once it is synced, and confirmed once that entry is synced too. So whatever is listed was in the
 //! log, and whatever was confirmed is listed. One fsync cannot do both: its writes land in any order, so a record that
 //! was torn would look just like one that was confirmed and then damaged.
+//!
+//! **A witness** has an entry of 57 bytes for each record of its segment: the offset (8), size (4), kind (1) and
+//! document (16), the run (8), place (4) and tag (8) of a change or else zeros, the number of the record's entries (4),
+//! and a checksum that starts from the segment's number. An append has an entry for each change in it that no later one
+//! builds on. Zeros follow the entries.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -312,7 +312,7 @@ fn a_rotten_snapshot_is_replaced_only_by_a_backup_that_is_known_to_have_all_that
         disk.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
         let version = |summary: &[u8]| str::from_utf8(summary).ok()?.parse().ok();
         let summaries = Summaries { version, with_growth: |summary, _| summary.to_vec(), has_alarm: |_| false };
-        let copied = retract_store::restore_with_summaries(&file[..], &mut store_on(&disk), summaries).unwrap();
+        let copied = retract_store::restore_with_summaries(&file[..], &mut [store_on(&disk)], summaries).unwrap();
         let is_whole = has_summary && is_newest;
         assert_eq!([copied.problems.is_empty(), verify(&disk).unwrap().problems.is_empty()], [is_whole; 2]);
     }
@@ -461,7 +461,7 @@ fn a_restore_keeps_the_order_of_a_folders_operations_or_else_has_the_summary_for
         }
         let summaries =
             Summaries { version: |_| Some(Default::default()), with_growth: |_, _| vec![2], has_alarm: |_| false };
-        retract_store::restore_with_summaries(&backed_up(&there)[..], &mut store_on(&here), summaries).unwrap();
+        retract_store::restore_with_summaries(&backed_up(&there)[..], &mut [store_on(&here)], summaries).unwrap();
         let summary = Store::open(here.clone(), Options::default()).unwrap().1.docs.remove(0).summary;
         assert_eq!(summary, Some(vec![if is_rotten { 2 } else { 1 }]));
         let mut later = None;
@@ -626,5 +626,15 @@ fn a_missing_segment_whose_witness_is_left_fails_verify_until_its_documents_are_
         replica.store = open();
         replica.snapshot();
         assert_eq!(passes(&disk), [true; 2], "segment {number}");
+    }
+}
+
+#[test]
+fn a_backup_of_only_the_revocations_is_whole_also_if_there_are_none() {
+    for revoked in [BTreeSet::new(), BTreeSet::from(["ada".to_owned()])] {
+        let (disk, mut file) = (MemoryDisk::default(), Vec::new());
+        retract_store::backup_only_revocations(&revoked, &mut file).unwrap();
+        restore(&file[..], &mut Store::open(disk.clone(), Options::default()).unwrap().0).unwrap();
+        assert_eq!(restored_revocations(&read_blobs(&disk).unwrap()), revoked);
     }
 }

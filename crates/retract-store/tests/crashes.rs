@@ -24,6 +24,9 @@ struct Model {
     ticket: Ticket,
     changes: u64,
     snapshots_stored: u64,
+    /// How many documents share a file, if any do.
+    least_packed: Option<usize>,
+    tails_packed: usize,
 }
 
 impl Model {
@@ -95,10 +98,11 @@ fn reopen(disk: &MemoryDisk, options: &Options, model: &mut Model, seed: u64) ->
     }
     (model.ticket, model.loads) = (0, VecDeque::new());
     wanted.into_iter().for_each(|doc| store.submit(model.snapshot(doc)));
+    model.least_packed.into_iter().for_each(|least| store.submit(Request::AllowPacks { least }));
     store
 }
 
-/// Interleaves the two lanes at random, until the steps run out or the store fails.
+/// Interleaves the two workers at random, until the steps run out or the store fails.
 fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng: &mut Rng, steps: u32, flaky: bool) {
     let mut jobs: VecDeque<Job> = VecDeque::new();
     let mut finished = VecDeque::new();
@@ -129,6 +133,14 @@ fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng
                             assert_eq!(Some(history(&stored)), model.loads.pop_front());
                         }
                         Completion::SnapshotWanted { doc } => store.submit(model.snapshot(doc)),
+                        Completion::PackWanted { mut docs } => {
+                            docs.retain(|_| rng.u8(..8) > 0);
+                            for &doc in docs.iter().filter(|_| rng.u8(..8) > 0) {
+                                store.submit(Request::Summarize { doc, summary: summary(&model.latest(doc)) });
+                            }
+                            model.tails_packed += docs.len();
+                            store.submit(Request::Pack { docs });
+                        }
                         Completion::SnapshotStored { .. } => model.snapshots_stored += 1,
                         Completion::BlobStored { .. } | Completion::Kept { .. } => unreachable!(),
                         Completion::Blocked { .. } | Completion::Unblocked => {}
@@ -143,10 +155,20 @@ fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng
 
 #[test]
 fn no_crash_loses_what_was_confirmed_or_looks_like_damage() {
+    crash_often(|_| None);
+}
+
+#[test]
+fn nor_does_any_while_documents_share_files() {
+    crash_often(|seed| Some(1 + (seed / 2 % 3) as usize));
+}
+
+fn crash_often(least_packed: fn(u64) -> Option<usize>) {
     for seed in 0..1500 {
         let mut rng = Rng::with_seed(seed);
         let options = Options { segment_bytes: rng.u64(1..1500), log_segments: rng.u64(1..4) };
-        let (mut disk, mut model) = (MemoryDisk::default(), Model::default());
+        let (mut disk, mut model) =
+            (MemoryDisk::default(), Model { least_packed: least_packed(seed), ..Model::default() });
         for _ in 0..8 {
             let mut store = reopen(&disk, &options, &mut model, seed);
             disk.fail_after(Some(rng.u64(..150)));
@@ -177,5 +199,18 @@ fn the_log_stays_short_and_old_snapshots_go() {
     let count = |prefix| disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).count();
     assert!(model.snapshots_stored > 100);
     assert!(count("log-") <= 6 && count("doc-") <= 2 * model.states.len(), "{:?}", disk.list());
+    reopen(&disk.durable_copy(), &options, &mut model, 1);
+}
+
+#[test]
+fn so_do_outdated_packs() {
+    let mut rng = Rng::with_seed(1);
+    let options = Options { segment_bytes: 2000, log_segments: 3 };
+    let (disk, mut model) = (MemoryDisk::default(), Model { least_packed: Some(1), ..Model::default() });
+    let mut store = reopen(&disk, &options, &mut model, 1);
+    work(&mut store, &disk, &mut model, &mut rng, 20_000, false);
+    let count = |prefix| disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).count();
+    assert!(model.tails_packed > 50 && count("pack-") > 0);
+    assert!(count("log-") <= 6 && count("pack-") + count("doc-") <= 2 * model.states.len(), "{:?}", disk.list());
     reopen(&disk.durable_copy(), &options, &mut model, 1);
 }

@@ -623,3 +623,33 @@ fn a_memo_outlasts_its_segment_and_restarts_until_it_is_erased() {
     assert!(!disk.list().unwrap().contains(&FIRST.to_owned()));
     assert_eq!(put(A, ""), "99");
 }
+
+#[test]
+fn a_commit_takes_two_fsyncs_however_many_edits_it_has_and_a_load_takes_none() {
+    let (disk, mut ticket) = (MemoryDisk::default(), 0);
+    let (mut store, _) = Store::open(disk.clone(), Options { segment_bytes: 64 << 10, log_segments: 9 }).unwrap();
+    for (edits, syncs) in [(1, 2), (100, 2), (0, 0)] {
+        let before = disk.syncs();
+        for doc in (0..edits).map(|number| [number; 16]) {
+            ticket += 1;
+            store.submit(Request::Append(Appends::of(doc, ["key"], ticket)));
+            store.submit(Request::Summarize { doc, summary: vec![1] });
+        }
+        store.submit(Request::Load { doc: A });
+        store.settle();
+        assert_eq!(disk.syncs() - before, syncs, "{edits} edits");
+    }
+}
+
+#[test]
+fn snapshots_are_asked_for_one_at_a_time_until_the_log_is_far_too_long() {
+    let (mut store, _) = Store::open(MemoryDisk::default(), Options { log_segments: 2, ..options() }).unwrap();
+    let mut wanted = Vec::new();
+    for number in 1..40 {
+        store.submit(Request::Append(Appends::of([number; 16], ["x".repeat(400)], number.into())));
+        let answers = [store.settle(), store.settle()].concat();
+        wanted.push(answers.iter().filter(|it| matches!(it, Completion::SnapshotWanted { .. })).count());
+    }
+    wanted.dedup();
+    assert_eq!(wanted, [0, 1, 2, 3, 4]);
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use retract_sync::{DocId, Member, PeerId, Profile, Ring};
+use retract_sync::{DocId, Level, Member, PeerId, Profile, Ring};
 
 const DOCUMENTS: usize = 60_000;
 
@@ -70,7 +70,7 @@ fn product(peers: usize, per_machine: usize) -> Place {
         };
         Member::new(profile, 0)
     };
-    let ring = Ring::new(&(0..peers).map(member).collect::<Vec<_>>());
+    let ring = Ring::new(&(0..peers).map(member).collect::<Vec<_>>(), Level::NEWEST);
     Box::new(move |doc, count| ring.homes(doc, count).iter().map(|peer| peer.0 as usize - 1).collect())
 }
 
@@ -107,7 +107,7 @@ fn main() {
     println!(
         "| Machines x peers | Placement | Neighbours, mean (most) | Fullest machine / mean | Moved by a join, in machine loads | Documents with several new homes | Look-up, us |"
     );
-    for (machines, per_machine) in [(10, 1), (50, 1), (200, 5), (1_000, 5)] {
+    for (machines, per_machine) in [(10, 1), (50, 1), (10, 8), (200, 5), (1_000, 5)] {
         report("rendezvous", machines, per_machine, &rendezvous);
         report("copysets", machines, per_machine, &copysets);
         for points in [1, 4, 16] {

@@ -30,12 +30,14 @@ pub(crate) struct Agenda {
     pub handoffs: Handoffs,
     pub seating: Seating,
     pub agreements: Agreements,
-    /// Partial copies, and documents with automatic runs that this peer left open when it stopped.
+    /// Partial copies, and documents with automatic runs that this peer has to end but does not time yet.
     pub mending: Turns,
     pub resuming: Turns,
     /// Requests to look at, and peers to link to, before the next action is handed out.
     pub woken: BTreeSet<Ticket>,
     pub wanted: BTreeSet<PeerId>,
+    /// How often watchers have been told to check their access.
+    pub access_changes: u64,
 }
 
 impl Agenda {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use retract_prose::is_same_name;
 use retract_text::{Document, RevertInfo, RunId, Selection, Signature};
 
 use crate::attribute;
@@ -14,6 +15,8 @@ pub struct AuthorWork {
     pub since_ms: u64,
     pub until_ms: u64,
     pub spares_accepted: bool,
+    /// Only the runs with this task, and so no step.
+    pub task: Option<String>,
 }
 
 impl AuthorWork {
@@ -27,10 +30,15 @@ impl AuthorWork {
         // The import has no time.
         let times = self.since_ms.max(1)..=self.until_ms;
         let steps = document.reverts().filter_map(|step| Some((step, document.signature(step)?)));
-        let is_theirs =
-            |(_, begun): &(RunId, &Signature)| begun.author == self.author && times.contains(&begun.time_ms);
+        let is_theirs = |(_, begun): &(RunId, &Signature)| {
+            is_same_name(&begun.author, &self.author) && times.contains(&begun.time_ms)
+        };
         let is_spared = |name: RunId| {
             document.attribute_of(name, attribute::OUTSIDE).is_some()
+                || self
+                    .task
+                    .as_deref()
+                    .is_some_and(|task| document.attribute_of(name, retract_text::TASK) != Some(task))
                 || (self.spares_accepted && document.unaccepted_beyond(name, &[]).is_some_and(|it| it.is_empty()))
         };
         let theirs = document.runs().chain(steps).filter(is_theirs).map(|(name, _)| name);

@@ -121,8 +121,8 @@ impl Replica {
         }
         // Its heartbeats stop covering the document here, which the laptop must learn before the next.
         for peer in self.pins() {
-            if cx.links.is_shut_out(*peer, &self.summary) {
-                cx.tell(*peer, DocMessage::Refused { stamp: 0, has_saved: false });
+            if cx.links.is_shut_out(*peer, &self.summary, &cx.roster.register) {
+                self.refuse(cx, *peer, 0);
             }
         }
         let compared = Peers::from_slice(if self.is_in_digests() { self.servers() } else { &[] });
@@ -130,6 +130,7 @@ impl Replica {
         let was = std::mem::replace(&mut self.role, role);
         (self.others, self.other_homes, self.other_servers) = (others, other_homes, other_servers);
         self.altered = cx.clock.stamp();
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.activity.note_moved());
         if was == CopyRole::Guest && role != CopyRole::Guest {
             self.state.stop_being_guest();
         }
@@ -181,6 +182,7 @@ impl Replica {
             self.summary.note_learnt(old_ms, cx.agenda.changes.learning_ms(cx.now));
             self.count_in_digests(cx);
             cx.agenda.changes.unannounced.insert(cx.doc);
+            cx.agenda.changes.note_altered(cx.doc);
         }
     }
 
@@ -193,13 +195,13 @@ impl Replica {
     }
 
     pub fn note_of(&self, cx: &Context, summary: &Summary) -> Vec<u8> {
-        let open_runs =
-            cx.agenda.resuming.contains(cx.doc) || self.loaded().is_some_and(|it| it.activity.has_automatic_run());
+        let activity = self.loaded().map(|loaded| &loaded.activity).or(cx.agenda.residency.parked.get(&cx.doc));
+        let open_runs = cx.agenda.resuming.contains(cx.doc) || activity.is_some_and(|it| it.has_automatic_run());
         let unsaved_changes = self.unsaved().map_or(0, |(_, count)| count);
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
         let earlier = summary.earlier.clone();
         let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin(), earlier };
-        let stored = (note, postscript, summary.has_loss, &summary.tenures);
+        let stored = (note, postscript, summary.has_loss, &summary.tenures, &summary.filing, &summary.waiting);
         postcard::to_extend(&stored, vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
@@ -212,6 +214,7 @@ impl Replica {
     pub fn store_summary(&mut self, cx: &mut Context) {
         self.refresh_summary(cx);
         if !self.summary_is_old {
+            self.follow_waiting();
             self.loaded_mut().into_iter().for_each(|loaded| loaded.summary_is_stored = true);
             let summary = self.stored_summary(cx);
             cx.ask_disk(Request::Summarize { doc: cx.doc.0, summary });
@@ -246,11 +249,12 @@ pub(crate) fn with_noted_growth(stored: &[u8], growth: Option<Growth>) -> Vec<u8
 pub(crate) fn pins_of<'a>(roster: &'a Roster, summary: &'a Summary) -> impl Iterator<Item = PeerId> + 'a {
     summary.pins.iter().copied().filter(|peer| {
         let member = roster.get(*peer).filter(|member| member.state == MemberState::Active);
-        member.and_then(|member| member.profile.owner.as_ref()).is_some_and(|owner| summary.may_read(owner))
+        let owner = member.and_then(|member| member.profile.owner.as_ref());
+        owner.is_some_and(|owner| roster.register.role_of_laptop(*peer, owner, summary).is_some())
     })
 }
 
-fn fingerprint(doc: DocId, version: &Version) -> u64 {
+pub(crate) fn fingerprint(doc: DocId, version: &Version) -> u64 {
     version.heads().iter().fold(doc.scrambled(), |sum, head| mix(sum ^ head.tag)) | 1
 }
 
@@ -259,12 +263,18 @@ fn fingerprint(doc: DocId, version: &Version) -> u64 {
 pub(crate) struct Changes {
     pub unsummed: BTreeSet<DocId>,
     pub unannounced: BTreeSet<DocId>,
+    /// For [`Node::take_altered`], once that has been called.
+    pub altered: Option<BTreeSet<DocId>>,
     announced_ms: u64,
     /// The highest that this peer's clock has read lately.
     highest: Option<Time>,
 }
 
 impl Changes {
+    pub fn note_altered(&mut self, doc: DocId) {
+        self.altered.iter_mut().for_each(|altered| _ = altered.insert(doc));
+    }
+
     fn note_clock(&mut self, now: Time) {
         let stands = |it: &Time| it.unix_ms > now.unix_ms && now.steady_ms - it.steady_ms < EARLIER_MS;
         self.highest = self.highest.filter(stands).or(Some(now));
@@ -339,8 +349,10 @@ impl Node {
         (replica.summary.earlier, replica.has_stayed) = (earlier, true);
         // Earlier releases end before either of these.
         let (has_loss, rest) = rest.and_then(|bytes| postcard::take_from_bytes(bytes).ok()).unwrap_or_default();
-        (replica.summary.has_loss, replica.summary.tenures) =
-            (has_loss, postcard::from_bytes(rest).unwrap_or_default());
+        let (tenures, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (replica.summary.has_loss, replica.summary.tenures) = (has_loss, tenures);
+        let (filing, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (replica.summary.filing, replica.summary.waiting) = (filing, postcard::from_bytes(rest).unwrap_or_default());
         replica.state = CopyState::new(match partial {
             true if listed.damaged => Condition::Damaged,
             true => Condition::Arriving,

@@ -1,9 +1,9 @@
 //! When a peer may answer for a document, and when it may say that there is none.
 //!
 //! A peer cannot tell an old disk from a current one. So after a start it gets all that each possible holder in reach
-//! has. What is saved is on two machines, so that is everything if the others are all on one. If they are on more, it
-//! needs a witness: a copy that has caught up itself, or the whole copies of two seated holders, of which only one can be
-//! from an old disk. A copy that was made from that one alone is not seated.
+//! has. What is saved is on two machines, so that is everything if the others are all on one, and no holder is known to have
+//! lost its copy. Otherwise it needs a witness: a copy that has caught up itself, or the whole copies of two seated holders,
+//! of which only one can be from an old disk. A copy that was made from that one alone is not seated.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -16,7 +16,7 @@ use crate::exchanges::Consulted;
 use crate::knowledge::Condition;
 use crate::replica::{Context, Replica};
 use crate::wire::{Quality, Stamp};
-use crate::{Action, DocId, Node, PeerId};
+use crate::{Action, DocId, Node, PeerId, Stage, Tenure};
 
 const DOCUMENTS_PER_TURN: usize = 16;
 /// How many copies are looked at in one tick, to see whether they have caught up without being asked for.
@@ -192,7 +192,7 @@ impl Node {
             if self.poll_peers(doc, &holders, after).waiting {
                 return CatchUp::Waiting;
             }
-            if !self.has_witness(doc, &holders, after) {
+            if !self.has_witness(doc, &holders, &unreachable, after) {
                 return CatchUp::CutOff;
             }
         }
@@ -204,7 +204,7 @@ impl Node {
     }
 
     fn servers_of_small_cluster(&self) -> impl Iterator<Item = PeerId> {
-        let is_small = self.ring.servers().count() <= self.tuning.small_cluster;
+        let is_small = self.ring.machines() <= self.tuning.small_cluster;
         self.ring.servers().map(|(peer, _)| peer).filter(move |_| is_small)
     }
 
@@ -215,11 +215,38 @@ impl Node {
         let is_unlisted = self.docs[&doc].is_unlisted(&self.roster);
         let is_bearable =
             self.count_machines(missing) == 1 || (is_unlisted && missing.iter().all(|it| self.is_down(*it)));
-        missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
+        missing.is_empty()
+            || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged && !self.has_lost_a_copy(doc, missing))
+    }
+
+    /// Whether the second machine with which the `missing` servers saved a change may have forgotten it. As in mending, those
+    /// that are marked down are not waited for, or the document would never get its copies back.
+    pub(crate) fn has_lost_a_copy(&self, doc: DocId, missing: &[PeerId]) -> bool {
+        let is_short = |peer| match self.answer_of(doc, peer) {
+            Some(answer) => answer.quality.is_none_or(|it| it == Quality::Partial),
+            None => self.may_have_damage(peer),
+        };
+        let has_lost = |it: &Tenure| {
+            let is_seated = it.stage == Stage::Seated;
+            it.is_lost(&self.roster) || (is_seated && (is_short(it.peer) || self.has_gone_back(it.peer, missing)))
+        };
+        let mut others = self.docs[&doc].tenures(&self.roster).filter(|it| !missing.contains(&it.peer));
+        missing.iter().any(|peer| !self.is_down(*peer)) && others.any(has_lost)
+    }
+
+    /// Its word does not say in which documents.
+    fn may_have_damage(&self, peer: PeerId) -> bool {
+        self.links.open.get(&peer).is_some_and(|link| !link.last_beat.is_undamaged)
+    }
+
+    /// Whether its folder was put back, and one of the `missing` servers has not had its own copies confirmed since.
+    fn has_gone_back(&self, peer: PeerId, missing: &[PeerId]) -> bool {
+        let Some(member) = self.member(peer).filter(|it| it.was_put_back()) else { return false };
+        missing.iter().filter_map(|it| self.member(*it)).any(|it| !it.down && it.marks.shown < member.marks.lost)
     }
 
     /// The homes of a document without a list count as seated, as they will be.
-    fn has_witness(&self, doc: DocId, holders: &[PeerId], after: Stamp) -> bool {
+    fn has_witness(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId], after: Stamp) -> bool {
         let (replica, quality) =
             (&self.docs[&doc], |peer| self.answer_of(doc, peer).filter(|it| it.stamp > after)?.quality);
         let is_unlisted = replica.is_unlisted(&self.roster);
@@ -230,6 +257,7 @@ impl Node {
             (replica.standing.is_seated || (is_unlisted && replica.role == CopyRole::Home && replica.state.is_whole()))
                 .then_some(self.me),
         );
+        whole.retain(|peer| !self.has_gone_back(*peer, missing));
         self.count_machines(&whole) > 1 || holders.iter().any(|peer| quality(*peer) == Some(Quality::Current))
     }
 
@@ -254,7 +282,12 @@ impl Node {
             let holders = self.possible_holders(doc);
             let missing: Vec<PeerId> = holders.iter().copied().filter(|peer| !self.has_all_of(doc, *peer)).collect();
             let is_pending = |peer: &PeerId| self.reach(*peer) != Reach::Unreachable || !self.has_tried(*peer);
-            if !self.docs[&doc].is_sound() || missing.iter().any(is_pending) || self.awaits_backups_of(doc) {
+            let is_in_doubt = !missing.is_empty() && self.has_lost_a_copy(doc, &missing);
+            if !self.docs[&doc].is_sound()
+                || missing.iter().any(is_pending)
+                || is_in_doubt
+                || self.awaits_backups_of(doc)
+            {
                 self.knowledge.has_news = true;
             } else if self.can_do_without(doc, &holders, &missing) {
                 self.with(doc, |replica, _| replica.state.catch_up());
@@ -268,7 +301,9 @@ impl Node {
 
     /// What it means that every peer asked has no copy.
     fn standing_without_copy(&mut self, doc: DocId, after: Stamp) -> CatchUp {
-        let is_lone_founder = self.roster.len() == 1 && self.summaries().next().is_some();
+        // The search has a doubt if none of the machine's other lanes holds a document either.
+        let is_lone_founder = self.roster.iter().all(|it| it.profile.machine == self.profile().machine)
+            && (self.roster.len() > 1 || self.summaries().next().is_some());
         if !(self.has_company() || is_lone_founder) {
             return CatchUp::CutOff;
         }
@@ -287,7 +322,7 @@ impl Node {
     /// What is saved is on two machines, so one silent machine hides a document only if another has lost its disk
     /// and neither is among its likely holders. Only a cluster so large that some machine is often out runs that risk.
     fn may_hide_a_document(&self, silent: &BTreeSet<PeerId>) -> bool {
-        if self.members().filter(|member| !member.is_laptop()).count() <= self.tuning.small_cluster {
+        if self.ring.machines() <= self.tuning.small_cluster {
             return !silent.is_empty();
         }
         let not_given_up = silent.iter().map(|peer| self.member(*peer)).filter(|it| it.is_none_or(|it| !it.down));

@@ -1,9 +1,9 @@
 //! The cluster's time, which dates revocations and the growth of copies. No date in a change depends on it.
 //!
-//! It is the median of the servers' wall clocks. Each server learns it from its neighbours, and keeps it by its steady clock
+//! It is the median of the machines' wall clocks. Each server learns it from its neighbours, and keeps it by its steady clock
 //! while it is cut off. Until a process has learnt it, that process dates nothing by it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::growth::Growth;
 use crate::ids::mix;
@@ -103,6 +103,12 @@ impl Clocks {
         Instant { steady_ms: self.started.steady_ms, skipped_ms, unix_ms }
     }
 
+    /// The latest that the cluster's time was at an instant, if this process knows that time now.
+    /// Only the wall clock tells how long before the start an earlier process's instant was.
+    pub fn latest_at(&self, then: Instant) -> Option<u64> {
+        Some(self.time_at(then.steady_ms)?.saturating_add_signed(then.skipped_ms.min(0)))
+    }
+
     /// The earliest that it was at an instant, on the same condition.
     pub fn earliest_at(&self, then: Instant) -> Option<u64> {
         Some(self.time_at(then.steady_ms)?.saturating_add_signed(then.skipped_ms - self.skipped_ms))
@@ -137,11 +143,13 @@ impl Clocks {
         Belief { bounds: learnt.unwrap_or([self.wall_ms; 2]), is_kept: learnt.is_some_and(|[from, to]| from == to) }
     }
 
-    /// The cluster's time, less the steady clock. It goes on as it was for as long as `silent` servers could make that the
+    /// The cluster's time, less the steady clock. It goes on as it was for as long as `silent` machines could make that the
     /// median. Of two times that were kept apart the later counts, since a pause can only lose time. `None` if it would be a guess.
-    fn vote(&self, silent: usize) -> Option<i64> {
+    /// `voters` has one source for each other machine.
+    fn vote(&self, voters: &[PeerId], silent: usize) -> Option<i64> {
         let (own_ms, told) = (self.wall_ms, || self.sources.values().filter_map(|source| source.told));
-        let walls = Vec::from_iter(told().map(|(wall, _)| wall).chain([[own_ms; 2]]));
+        let walls = voters.iter().filter_map(|peer| self.sources[peer].told);
+        let walls = Vec::from_iter(walls.map(|(wall, _)| wall).chain([[own_ms; 2]]));
         let [least, most] = [0, 1].map(|end| {
             let mut all = Vec::from_iter(walls.iter().map(|wall| wall[end]));
             all.sort_unstable();
@@ -172,6 +180,11 @@ impl Clocks {
 }
 
 impl Node {
+    /// The cluster's time. Where that is not known, it is the later of this machine's clock and what was last known.
+    pub fn cluster_ms(&self, now: Time) -> u64 {
+        self.clocks.time_at(now.steady_ms).unwrap_or(self.clocks.earliest_now(now).unwrap_or(0).max(now.unix_ms))
+    }
+
     /// How far this machine's clock is behind the cluster's time, if that is known and more than a moment either way.
     pub fn clock_slow_ms(&self, now: Time) -> Option<i64> {
         let slow_ms = self.clocks.time_at(now.steady_ms)?.wrapping_sub(now.unix_ms).cast_signed();
@@ -241,10 +254,14 @@ impl Node {
         let belief =
             Belief { bounds: [bounds(cluster_ms[0].min(cluster_ms[1]))[0], bounds(cluster_ms[1])[1]], is_kept };
         (source.told, source.since_ms) = (Some((bounds(unix_ms), belief)), asked_ms);
-        let is_silent = |peer: &&PeerId| self.clocks.sources.get(peer).is_none_or(|source| source.told.is_none());
-        let (silent, knew) =
-            (self.contacts.adjacent.iter().filter(is_silent).count(), self.clocks.time_at(0).is_some());
-        if let Some(offset_ms) = self.clocks.vote(silent) {
+        let mut machines = BTreeSet::from([Ok(&self.profile().machine)]);
+        let mut is_first =
+            |peer: &PeerId| machines.insert(self.member(*peer).map(|it| &it.profile.machine).ok_or(*peer));
+        let told = self.clocks.sources.iter().filter(|(_, source)| source.told.is_some()).map(|(peer, _)| *peer);
+        let voters = Vec::from_iter(told.filter(&mut is_first));
+        let silent = self.contacts.adjacent.iter().copied().filter(is_first).count();
+        let knew = self.clocks.time_at(0).is_some();
+        if let Some(offset_ms) = self.clocks.vote(&voters, silent) {
             (self.clocks.learnt, self.clocks.is_settled) = (Some((offset_ms, self.clocks.skipped_ms)), true);
         }
         self.date_what_waited(knew);

@@ -12,6 +12,8 @@ pub struct Config {
     pub key_mark: KeyMark,
     /// It must list the folder's level, which [`crate::Membership::of`] checks.
     pub release: Release,
+    /// How many lanes the process could run. It is only passed on to operators.
+    pub usable_cores: usize,
     /// The source of nonces and jitter. It must differ at every start.
     pub seed: u64,
     pub tuning: Tuning,
@@ -42,6 +44,8 @@ pub struct Tuning {
     pub snapshot_after_bytes: usize,
     /// While it is being written, it waits this long after the last one, unless its tail is 16 times that long.
     pub snapshot_gap_ms: u64,
+    /// So many documents or more share a file, when their tails or snapshots are to be written at one time.
+    pub pack_documents: usize,
     /// Catch-up moves this much per round trip of a short link. More is faster, and delays live edits on the same link.
     pub slice_bytes: usize,
     /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
@@ -62,7 +66,7 @@ pub struct Tuning {
     /// Every document's stored bytes are checked once in this time, so that damage to an idle one is mended before
     /// its other copies rot too. A server reads one a second anyway, and none more than two. An hour to a week.
     pub scrub_ms: u64,
-    /// Up to this many servers, all are asked where a document has no list of holders or a gap in it, and all must answer
+    /// Up to this many machines, all servers are asked where a document has no list of holders or a gap in it, and all must answer
     /// for a 404. Above it, what a peer asks does not grow with the cluster. The same on every peer.
     pub small_cluster: usize,
     /// An automatic run ends after this pause, or at this age.
@@ -83,6 +87,7 @@ impl Default for Tuning {
             copy_bytes: 1 << 20,
             snapshot_after_bytes: 1 << 20,
             snapshot_gap_ms: 10_000,
+            pack_documents: 8,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,
             transfer_bytes: 256 << 20,

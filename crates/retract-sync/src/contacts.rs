@@ -149,6 +149,7 @@ impl Node {
         // In this order, so that it knows how far its clock is off when it hears of a revocation.
         self.ask_the_time(peer);
         self.ask_for_revocations(peer);
+        self.note_groups(peer);
         self.beat(peer);
         self.confirm_unsaved_with(peer);
         self.advance_all_requests();
@@ -205,8 +206,10 @@ impl Node {
 
     /// A laptop's certificate must not let it pass for a server or for someone else's laptop.
     pub fn admits(&self, peer: PeerId, credential: &Credential) -> bool {
-        let Credential::Laptop { owner, id } = credential else { return true };
-        !self.is_revoked(id) && self.may_claim(peer, owner)
+        let Credential::Laptop { owner, id, .. } = credential else { return true };
+        !self.is_revoked(id)
+            && !self.register().user(owner).is_some_and(crate::User::is_disabled)
+            && self.may_claim(peer, owner)
     }
 
     pub(crate) fn close_link(&mut self, peer: PeerId) {
@@ -298,14 +301,21 @@ impl Node {
         self.reach(peer) == Reach::InTouch && !self.links.open[&peer].last_beat.disk_failed
     }
 
-    /// The peers that this one watches for good: those it shares documents with, and those beside it on the ring.
+    /// The peers that this one watches for good: those it shares documents with, those beside it on the ring, and all the
+    /// servers of a small cluster.
     pub(crate) fn neighbours(&self) -> BTreeSet<PeerId> {
-        self.digests.peers().chain(self.contacts.adjacent.iter().copied()).collect()
+        let all = self.ring.servers().map(|(peer, _)| peer).take_while(|_| self.ring.is_small());
+        self.digests
+            .peers()
+            .chain(self.contacts.adjacent.iter().copied())
+            .chain(all.filter(|it| *it != self.me))
+            .collect()
     }
 
     fn is_wanted(&self, peer: PeerId) -> bool {
         self.digests.shares_with(peer)
             || self.contacts.adjacent.contains(&peer)
+            || (self.ring.is_small() && self.ring.servers().any(|(server, _)| server == peer))
             || self.contacts.errands.contains_key(&peer)
             || !self.gossip.joined
     }
@@ -353,7 +363,7 @@ impl Node {
             witnessed: self.last_witnessed(peer),
             sent_ms: self.elapsed_ms(),
             echo_ms: self.links.open.get(&peer).and_then(|link| link.comparison.echo_ms(self.now.steady_ms)),
-            roster: self.roster.digest(),
+            roster: self.roster.digest() ^ self.digest_offset(peer),
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),

@@ -2,7 +2,7 @@
 
 use retract_store::Request;
 
-use crate::{Action, Node};
+use crate::{Action, Node, Time};
 
 /// A commit that takes this long makes a server send its clients elsewhere, before a write's usual wait is over.
 const HUNG_MS: u64 = 4_000;
@@ -16,6 +16,13 @@ impl Node {
     pub(crate) fn on_disk_report(&mut self, trouble: Option<String>) {
         self.disk.reported = trouble;
         self.follow_disk();
+    }
+
+    /// Another lane's disk has failed, and is most likely this one's too. A write now shows that before a client's does.
+    pub fn try_disk(&mut self, now: Time) {
+        self.enter(now);
+        self.gossip.hasten_store();
+        self.follow_roster();
     }
 
     pub(crate) fn on_disk_synced(&mut self, through: u64) {

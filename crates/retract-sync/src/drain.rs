@@ -67,7 +67,14 @@ impl Node {
         if (own.state == MemberState::Active || own.is_laptop()) && self.disk.failure.is_none() {
             return Vec::new();
         }
-        self.servers_in_reach()
+        self.servers_of_other_processes()
+    }
+
+    /// Of those in reach. This one's other lanes share its disk and its fate.
+    pub(crate) fn servers_of_other_processes(&self) -> Vec<PeerId> {
+        let mut servers = self.servers_in_reach();
+        servers.retain(|peer| self.member(*peer).is_some_and(|it| it.profile.process() != self.profile().process()));
+        servers
     }
 
     /// The working servers that this peer has links to.
@@ -236,13 +243,15 @@ impl Node {
     /// Leaves once it holds nothing, and goes back to draining if it turns out to hold something after all.
     pub(crate) fn review_own_drain(&mut self) {
         let own = self.own_entry();
-        if own.state == MemberState::Draining && self.is_needed_for_saving() {
+        if own.state == MemberState::Draining && own.profile.lane() == 0 && self.is_needed_for_saving() {
             return self.adopt(Member { state: MemberState::Active, ..own.clone() }.raised(1));
         }
         // Any question about a document leaves an empty copy for a while.
         let is_empty =
             |it: &Replica| it.state.condition() == Condition::Arriving && !it.is_created() && it.loaded().is_some();
-        let state = if self.docs.values().all(is_empty) { MemberState::Left } else { MemberState::Draining };
+        let is_done =
+            own.state != MemberState::Active && self.docs.values().all(is_empty) && !self.awaits_fellow_lanes();
+        let state = if is_done { MemberState::Left } else { MemberState::Draining };
         let holds_any = self.docs.keys().any(|doc| self.summary(*doc).is_some() || self.loaded(*doc).is_none());
         if own.state != MemberState::Active && own.state != state && (holds_any || state == MemberState::Left) {
             // Nobody else knows that a silent server may hold what this disk has forgotten.

@@ -1,6 +1,6 @@
 //! A client's way to an open document: reading, writing and watching it.
 
-use retract_text::{ChangeId, Document, RunId, Signature, Written};
+use retract_text::{Change, ChangeId, Document, RunId, Signature, Written};
 use serde_bytes::Bytes;
 
 use crate::wire::DocMessage;
@@ -45,7 +45,17 @@ impl Node {
         Ok(id)
     }
 
-    /// The same for a change in a run that has begun, perhaps with another token or in an earlier spell of access.
+    /// Takes in some changes that a copy of the document has made. If the disk refuses them, none is written.
+    pub fn write_together(&mut self, now: Time, doc: DocId, changes: Vec<Change>) -> Result<(), Error> {
+        self.enter(now);
+        self.check_writable()?;
+        changes.into_iter().try_for_each(|change| {
+            let written = self.work_on(doc, |document| document.take_over(change, None))??;
+            self.with(doc, |replica, cx| _ = replica.publish(cx, written)).ok_or(Error::NotOpen)
+        })
+    }
+
+    /// As [`Self::write`], for a change in a run that has begun, perhaps with another token or in an earlier spell of access.
     pub fn write_in_run(
         &mut self,
         now: Time,
@@ -101,11 +111,13 @@ impl Node {
     pub fn watch(&mut self, doc: DocId) -> Result<(), Error> {
         self.document(doc)?;
         self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.watchers += 1;
+        self.sickness.clients += 1;
         self.links.tell_each(self.docs[&doc].homes(), doc, DocMessage::Warm);
         Ok(())
     }
 
     pub fn unwatch(&mut self, doc: DocId) {
+        self.sickness.clients = self.sickness.clients.saturating_sub(1);
         let now = self.now;
         if let Some(replica) = self.docs.get_mut(&doc) {
             replica.watchers = replica.watchers.saturating_sub(1);
@@ -121,7 +133,10 @@ impl Node {
     }
 
     pub(crate) fn document(&mut self, doc: DocId) -> Result<&mut Document, Error> {
-        self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.document(self.now)
+        let level = self.level();
+        let document = self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.document(self.now)?;
+        document.allow_relisting(level >= crate::Level::SECOND);
+        Ok(document)
     }
 
     pub(crate) fn check_writable(&self) -> Result<(), Error> {

@@ -2,6 +2,8 @@
 //!
 //! This is only advice. A client that stays is served as ever, and waits for `catch_up`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::contacts::Reach;
@@ -29,7 +31,7 @@ pub(crate) enum Fitness {
     #[default]
     Unsaid,
     Fit,
-    /// It has yet to catch up since its start, or has a [`crate::Hindrance`].
+    /// It has yet to catch up since its start, is sick, or has a [`crate::Hindrance`].
     Unfit,
     Stopping,
 }
@@ -70,9 +72,9 @@ impl Node {
         self.fit_among(self.route(doc).peers)
     }
 
-    /// The same among all linked servers.
+    /// The same among the linked servers of other processes.
     pub fn fit_servers(&self) -> Vec<PeerId> {
-        let mut servers = self.servers_in_reach();
+        let mut servers = self.servers_of_other_processes();
         servers.sort_by_key(|peer| self.member(*peer).map(|it| it.profile.office != self.profile().office));
         self.fit_among(servers)
     }
@@ -87,8 +89,11 @@ impl Node {
         self.unsaved().next().is_some()
     }
 
+    /// One for each machine, so that a client which cannot reach the first has others to try.
     fn fit_among(&self, peers: Vec<PeerId>) -> Vec<PeerId> {
-        peers.into_iter().filter(|peer| self.is_fit(*peer)).take(MOST_NAMED).collect()
+        let mut machines = BTreeSet::new();
+        let is_first = |peer: &PeerId| self.member(*peer).is_some_and(|it| machines.insert(&it.profile.machine));
+        peers.into_iter().filter(|peer| self.is_fit(*peer)).filter(is_first).take(MOST_NAMED).collect()
     }
 
     fn is_fit(&self, peer: PeerId) -> bool {
@@ -113,7 +118,7 @@ impl Node {
     fn fitness(&self) -> Fitness {
         match self.phase {
             Phase::Stopping => Fitness::Stopping,
-            Phase::Serving if self.hindrance().is_none() => Fitness::Fit,
+            Phase::Serving if self.hindrance().is_none() && !self.is_sick() => Fitness::Fit,
             Phase::Serving | Phase::CatchingUp => Fitness::Unfit,
         }
     }

@@ -29,6 +29,8 @@ const ASK_WHILE_BUSY_EVERY_MS: u64 = 3_000;
 pub(crate) struct Gossip {
     /// Its folder belongs to a cluster, and it has not stepped aside for a twin.
     pub joined: bool,
+    /// See [`Node::set_cores`].
+    pub cores: Option<usize>,
     pub identity: Identity,
     pub gathering: Gathering,
     /// See [`Node::outdated_by`].
@@ -58,6 +60,7 @@ pub(crate) struct Gossip {
     pub stored_marks: Marks,
     storing_marks: Marks,
     storing_level: Level,
+    pub usable_cores: usize,
 }
 
 impl Gossip {
@@ -161,6 +164,7 @@ impl Node {
             self.gossip.unanswered += u32::from(!self.gossip.joined);
             let buckets = if self.gossip.wants_all { Vec::new() } else { self.roster.buckets() };
             let ask = Message::AskRoster { buckets, revocations: self.roster.revoked_digest() };
+            self.tell_of_register(from);
             self.links.send(from, &ask);
         }
         if digest == self.roster.digest() && self.gossip.joined && self.links.cluster_of(from).is_some() {
@@ -180,7 +184,7 @@ impl Node {
             }
             link.next_roster_ms = now_ms + ASK_WHILE_BUSY_EVERY_MS;
         }
-        let revoked = self.revoked_unless(revocations);
+        let revoked = self.revoked_unless(from, revocations);
         self.links.send(from, &Message::Roster { members, revoked, whole_of: Some(self.roster.len()) });
     }
 
@@ -214,7 +218,7 @@ impl Node {
             }
             let own_news = std::mem::take(&mut self.gossip.news);
             members.into_iter().for_each(|member| self.merge_member(member));
-            self.merge_revocations(revoked);
+            self.take_revocations(from, revoked);
             if whole && self.roster.cluster != cluster {
                 self.roster.cluster = cluster;
                 self.gossip.hasten_store();
@@ -305,12 +309,14 @@ impl Node {
         self.review_being_known();
         self.review_gathering();
         if self.gossip.ring_is_stale && now_ms >= self.gossip.next_ring_ms {
+            self.follow_first_lane();
             self.retire_replaced_servers();
             self.void_rash_orders();
             self.announce_loss();
             self.gossip.ring_is_stale = false;
             self.gossip.next_ring_ms = now_ms + size / 4;
-            self.ring = Ring::new(self.roster.iter().map(|member| &**member)).small_up_to(self.tuning.small_cluster);
+            self.ring = Ring::new(self.roster.iter().map(|member| &**member), self.roster.level)
+                .small_up_to(self.tuning.small_cluster);
             self.contacts.adjacent = self.ring.adjacent(self.me);
             self.find_gathering_founder();
             self.place_all();
@@ -352,12 +358,14 @@ impl Node {
         self.gossip.next_flood_ms = self.now.steady_ms + self.roster.len() as u64 / 25;
         let news = std::mem::take(&mut self.gossip.news);
         let members = news.into_iter().filter_map(|peer| self.roster.get(peer).cloned()).collect();
-        let message =
+        let mut message =
             Message::Roster { members, revoked: std::mem::take(&mut self.gossip.revocations.news), whole_of: None };
-        let laptops = self.links.open.iter().filter(|(_, link)| !link.is_server()).map(|(peer, _)| *peer);
-        for peer in laptops.chain(self.flood_targets()).collect::<Vec<_>>() {
-            self.links.send(peer, &message);
+        self.flood_targets().into_iter().for_each(|peer| self.links.send(peer, &message));
+        if let Message::Roster { revoked, .. } = &mut message {
+            revoked.retain(|name| !crate::firm::is_entry(name));
         }
+        let laptops = self.links.open.iter().filter(|(_, link)| !link.is_server()).map(|(peer, _)| *peer);
+        Vec::from_iter(laptops).into_iter().for_each(|peer| self.links.send(peer, &message));
     }
 
     /// Every linked server that is adjacent on the ring, topped up with others while those links are being made.

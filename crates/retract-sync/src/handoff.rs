@@ -232,7 +232,7 @@ impl Replica {
             let used = loaded.used_ms.is_some_and(|used_ms| cx.now.steady_ms - used_ms < HOLD_MS);
             used || !loaded.waiters.is_empty()
         });
-        // A broken disk will log neither a change nor a run's end. The homes have the changes, and end the runs.
+        // A broken disk will log no change. The homes have them.
         let is_saving = if cx.disk.is_broken { self.save_waits() > 0 } else { self.is_saving() };
         // A damaged copy may be the only one of the changes that wait for a lost one. A sound copy's alarm is in its changes.
         let is_needed =
@@ -241,7 +241,7 @@ impl Replica {
         let is_needed = is_needed || self.is_receiving();
         let is_needed = is_needed || (!cx.disk.is_broken && cx.agenda.agreements.has_plan_in(cx.doc));
         let may_go = self.can_be_handed_on(cx.disk) && self.has_enough_homes(cx.roster, cx.me) && !is_needed;
-        may_go && (cx.disk.is_broken || !self.end_all_runs(cx)) && self.is_judged(cx)
+        may_go && self.is_judged(cx)
     }
 
     /// Only this copy knows what it held at each revocation. Has it looked at, if it is not.

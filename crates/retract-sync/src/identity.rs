@@ -25,7 +25,7 @@ const MAX_IDS_PER_OWNER: usize = 100;
 #[derive(Default)]
 pub(crate) struct Identity {
     /// The folder had no ID at this start.
-    is_new: bool,
+    pub is_new: bool,
     /// Its ID is on the disk.
     pub is_stored: bool,
     /// Its name does not follow from its ID.
@@ -130,7 +130,11 @@ impl Node {
                 let past_visitors = self.past_visitors_after(&stored);
                 let entry =
                     Member { down: false, profile, life, start, past_visitors, release, more, ..stored.clone() };
-                let entry = entry.with_backups(&backups).moved_from(&stored);
+                let entry = entry
+                    .with_backups(&backups)
+                    .with_usable_cores(self.gossip.usable_cores)
+                    .put_back_if(stored.was_put_back())
+                    .moved_from(&stored);
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
             None => Member {
@@ -142,7 +146,8 @@ impl Node {
                 more,
                 ..Member::new(profile, self.now.unix_ms)
             }
-            .with_backups(&backups),
+            .with_backups(&backups)
+            .with_usable_cores(self.gossip.usable_cores),
         };
         self.adopt(entry);
     }
@@ -198,7 +203,7 @@ impl Node {
     fn has_own_place(&self, member: &Member) -> bool {
         let (own, other) = (self.profile(), &member.profile);
         let same_name = (&other.machine, &other.name, &other.owner) == (&own.machine, &own.name, &own.owner);
-        other.has_place_of(own) || (self.gossip.identity.is_named && same_name)
+        other.has_place_of(own) || (self.gossip.identity.is_named && same_name && other.lane() == own.lane())
     }
 
     /// This peer has every entry that the server has. If none of them was its place, it is a new member.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Signature, Step, Unit, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::attribute::{ACCESS, REPLICAS, TITLE};
-use crate::{AuthorWork, DocId, Job, Names, PeerId};
+use crate::attribute::{ACCESS, MATTER, REPLICAS, TITLE};
+use crate::{AuthorWork, DocId, Filing, Job, MatterId, Names, PeerId, Principal};
 
 /// Something for the caller to do.
 pub enum Action {
@@ -30,9 +30,13 @@ pub enum Action {
     Moved { doc: DocId },
     /// A watched document may not go on from what its watchers have seen. Send them away, to start afresh.
     Reloaded { doc: DocId },
+    /// [`Node::is_sick`](crate::Node::is_sick) has changed, or has held for a while. Tell the watchers.
+    Sickness,
     /// Another replica of a watched document called `broadcast`.
     Presence { doc: DocId, from: PeerId, bytes: Vec<u8> },
-    /// The set of revoked credentials grew.
+    /// A laptop is fetching a document, by the credential with this ID.
+    Fetched { doc: DocId, owner: String, credential: String },
+    /// The set of revoked credentials grew, or the register changed.
     Revoked,
 }
 
@@ -127,6 +131,7 @@ pub struct NewDocument {
     pub replicas: u8,
     /// Empty: open to the firm.
     pub access: Vec<String>,
+    pub matter: Option<MatterId>,
     /// For a document from a file: its first change, made by [`Self::begin`], and those that come in with that. `text` then
     /// only has to tell the file from others. Their runs are closed here.
     pub changes: std::sync::Arc<[retract_text::Change]>,
@@ -147,7 +152,10 @@ impl NewDocument {
             token: None,
         };
         let (replicas, access) = (self.replicas.to_string(), self.access.join("\n"));
-        create(&signature, &[(ACCESS, &*access), (REPLICAS, &replicas), (TITLE, &self.title)])
+        let filing = self.matter.map(|matter| Filing::default().value_for([&matter]));
+        let mut attributes = vec![(ACCESS, &*access), (REPLICAS, &replicas), (TITLE, &self.title)];
+        attributes.splice(1..1, filing.as_deref().map(|value| (MATTER, value)));
+        create(&signature, &attributes)
     }
 }
 
@@ -272,6 +280,21 @@ pub struct Filter {
     pub only: Option<BTreeSet<DocId>>,
     /// No more than [`crate::SURVEY_PAGE`] are given.
     pub limit: u32,
+    /// Sent apart, since the first level has none.
+    #[serde(skip)]
+    pub scope: Box<Scope>,
+}
+
+/// What a filter says of matters and the trash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// In place of `reader`: only what this caller may read.
+    pub caller: Option<Principal>,
+    pub matter: Option<MatterId>,
+    /// `None`: in the trash or not.
+    pub trashed: Option<bool>,
+    /// Where the server that took the request knows the caller to be shut out. The node fills it in.
+    pub closed: BTreeSet<MatterId>,
 }
 
 /// What a survey says of a document. Unlike a summary, it does not grow with the document's authors and readers.
@@ -283,6 +306,7 @@ pub struct Listing {
     pub rank_ms: u64,
     /// When the copy got the change of `changed_ms`, by its peer's clock.
     pub learnt_ms: u64,
+    /// By its own list, or by a matter.
     pub restricted: bool,
     /// When the filter's `author` last began a run or a revert.
     pub author_ms: u64,
@@ -395,6 +419,8 @@ pub struct Status {
 pub struct Counters {
     pub changes_written: u64,
     pub changes_received: u64,
+    /// Those of both that are reverts, undos or settlements.
+    pub reverts_applied: u64,
     pub frames_sent: u64,
     pub bytes_sent: u64,
     pub bad_frames: u64,

@@ -6,7 +6,7 @@ use retract_text::{Change, Document, Error, Head, Version};
 use crate::replica::{MergePlan, Merged, merge};
 use crate::residency::Lease;
 use crate::wire::Stamp;
-use crate::{DocId, Summary};
+use crate::{DocId, Summary, Waiting};
 
 /// Builds a document from its stored bytes, makes a snapshot of one, or checks or merges another peer's.
 pub struct Job(pub(crate) Work);
@@ -14,7 +14,7 @@ pub struct Job(pub(crate) Work);
 pub struct JobResult(pub(crate) Product);
 
 pub(crate) enum Work {
-    Build { doc: DocId, stored: Stored, is_awaited: bool },
+    Build { doc: DocId, stored: Stored, is_awaited: bool, waiting: Box<Waiting> },
     Snapshot { plan: SnapshotPlan, document: Box<Document> },
     Compact { plan: SnapshotPlan, version: Version, stored: Stored },
     Export { doc: DocId, job: Stamp, document: Box<Document>, _lease: Lease },
@@ -96,7 +96,12 @@ impl Job {
 
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
-            Work::Build { doc, stored, .. } => Product::Built { doc, built: Box::new(build(stored)) },
+            Work::Build { doc, stored, mut waiting, .. } => {
+                let mut built = Box::new(build(stored));
+                waiting.follow(&built.document);
+                built.summary.waiting = Some(waiting);
+                Product::Built { doc, built }
+            }
             Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
             Work::Compact { plan, version, stored } => match build(stored) {
                 Built { document, damaged: false, needs_upgrade: false, .. } if document.version() == version => {

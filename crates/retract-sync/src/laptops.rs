@@ -2,15 +2,25 @@
 
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
-use crate::replica::Reply;
+use crate::replica::{Context, Replica, Reply};
 use crate::wire::{DocMessage, Stamp};
-use crate::{DocId, Node, PeerId};
+use crate::{Action, Credential, DocId, Node, PeerId};
+
+impl Replica {
+    /// Tells a laptop that its owner may not read the document. One that has a copy also learns where that is filed now.
+    pub fn refuse(&self, cx: &mut Context, laptop: PeerId, stamp: Stamp) {
+        cx.tell(laptop, DocMessage::Refused { stamp, has_saved: false });
+        if let Some(notice) = self.summary.filing.notice().filter(|_| self.summary.pins.contains(&laptop)) {
+            cx.tell(laptop, notice);
+        }
+    }
+}
 
 impl Node {
     /// True for a server's link, and for a document of which this peer knows nothing.
     pub(crate) fn link_may_touch(&self, peer: PeerId, doc: DocId) -> bool {
         self.links.open.contains_key(&peer)
-            && self.docs.get(&doc).is_none_or(|entry| !self.links.is_shut_out(peer, &entry.summary))
+            && self.docs.get(&doc).is_none_or(|entry| !self.links.is_shut_out(peer, &entry.summary, self.register()))
     }
 
     /// A laptop repeats whatever is ignored for the moment.
@@ -20,7 +30,7 @@ impl Node {
         }
         match message {
             DocMessage::Pull { stamp, .. } | DocMessage::Confirm { stamp, .. } if !self.link_may_touch(peer, doc) => {
-                self.links.tell(peer, doc, DocMessage::Refused { stamp: *stamp, has_saved: false });
+                self.with(doc, |replica, cx| replica.refuse(cx, peer, *stamp));
                 if let DocMessage::Confirm { version, saved: Some(saved), .. } = message {
                     self.take_back_saved(peer, doc, *stamp, version, saved);
                 }
@@ -41,7 +51,11 @@ impl Node {
             // A partial copy may lack the change that restricted the document.
             DocMessage::Pull { .. } | DocMessage::AskPart { .. } => {
                 let partial = self.docs.get(&doc).is_some_and(|entry| !entry.state.is_whole() && entry.is_created());
-                !partial && self.link_may_touch(peer, doc) && !self.is_owner_being_removed(doc, peer)
+                let may = !partial && self.link_may_touch(peer, doc) && !self.is_owner_being_removed(doc, peer);
+                if may && let Credential::Laptop { owner, id, .. } = self.links.open[&peer].credential.clone() {
+                    self.actions.push_back(Action::Fetched { doc, owner, credential: id });
+                }
+                may
             }
             _ => self.link_may_touch(peer, doc),
         }

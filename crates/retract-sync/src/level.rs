@@ -145,9 +145,10 @@ impl Node {
             && self.neighbours().into_iter().all(|peer| is_laptop(peer) || agrees(peer))
     }
 
-    /// It comes into force when the roster has been stored.
+    /// Placement follows it at once, and all else when the roster has been stored.
     fn raise_level(&mut self, level: Level) {
         self.roster.level = level;
+        self.gossip.hasten_ring();
         self.gossip.hasten_store();
     }
 }

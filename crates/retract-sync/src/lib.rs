@@ -10,20 +10,20 @@
 //!
 //! | Concern | In `replica/` | Around it |
 //! | --- | --- | --- |
-//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog`, `census` |
+//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `lanes`, `placement`, `catalog`, `census` |
 //! | Which servers hold it | | `holders` |
 //! | Which change a key stands for | | `agreement`, `spare` |
 //! | Which formats are written | | `level` |
-//! | Whether clients would fare better elsewhere | | `fitness`, `vitals` |
+//! | Whether clients would fare better elsewhere | | `fitness`, `sickness`, `vitals` |
 //! | Links | | `contacts`, `links`, `pause`, `bulk`, `wire`, `laptops`, `provenance` |
-//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names`, `backups` |
+//! | Who may open a document, and which authors exist | `lapses` | `firm`, `access`, `revocations`, `endings`, `names`, `backups` |
 //! | The cluster's time | | `clocks`, `growth` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
 //! | Documents in and out of memory | `loading`, `snapshots` | `residency`, `jobs` |
-//! | Clients' requests that wait | | `requests`, `reverts`, `authors`, `companions`, `survey`, `status` |
+//! | Clients' requests that wait | | `requests`, `reverts`, `authors`, `companions`, `survey`, `holdings`, `waiting`, `status` |
 //! | What is left to do, for the node and for its caller | `context` | `agenda`, `actions` |
 
 mod access;
@@ -48,18 +48,21 @@ mod drain;
 mod editing;
 mod endings;
 mod exchanges;
+mod firm;
 mod fitness;
 mod founding;
 mod gossip;
 mod growth;
 mod handoff;
 mod holders;
+mod holdings;
 mod identity;
 mod ids;
 mod interface;
 mod jobs;
 mod knowledge;
 mod lags;
+mod lanes;
 mod laptops;
 #[cfg(test)]
 mod layouts;
@@ -80,12 +83,14 @@ mod revocations;
 mod roster;
 mod runs;
 mod saving;
+mod sickness;
 mod spare;
 mod status;
 mod summary;
 mod survey;
 mod twins;
 mod vitals;
+mod waiting;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
@@ -95,6 +100,7 @@ pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;
 pub use endings::{Revocation, name_digest};
+pub use firm::*;
 pub use founding::{ClusterId, FoundingError, Membership, found};
 pub use holders::{Stage, Tenure};
 pub use identity::Claim;
@@ -102,13 +108,15 @@ pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};
 pub use knowledge::Moment;
+pub use lanes::{MAX_LANES, StoredLanes, split_address};
 pub use level::{Greeting, Level, Mismatch, Release};
 pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile};
-pub use names::{Names, fold_name};
+pub use names::{FoldedName, Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;
 pub use provenance::{Grant, Notary};
 pub use spare::Spare;
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
-pub use survey::SURVEY_PAGE;
+pub use survey::{SURVEY_PAGE, Standing};
 pub use vitals::Ailment;
+pub use waiting::{Waiting, WaitingRun};

@@ -7,11 +7,12 @@ use retract_text::{Head, Version};
 use crate::addresses::Whereabouts;
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
+use crate::firm::Told;
 use crate::fitness::{Fitness, Shape};
 use crate::knowledge::{Calls, Unmet};
 use crate::vitals::RoundTrips;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
-use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, Level, PeerId, Summary, Tuning};
+use crate::{Action, Channel, ClusterId, Credential, DocId, Grant, Level, PeerId, Register, Summary, Tuning};
 
 /// A frame goes out once it is this full, so that a burst of messages does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -50,6 +51,11 @@ pub(crate) struct Link {
     /// The documents in which the laptop's last answer had changes that this peer does not believe, each with the
     /// laptop's version if the answer got that far.
     pub refused: BTreeMap<DocId, Option<Version>>,
+    /// The parts of the digest of a server's register, when it last asked. It has at least as much now.
+    pub register_parts: Vec<u64>,
+    /// What a laptop is to know of the register, if that has been worked out.
+    pub told: Option<Told>,
+    pub has_noted_groups: bool,
     /// The prompt frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     /// One past the greatest number that a prompt frame has had, and whether the last one's was lower.
@@ -83,6 +89,9 @@ impl Link {
             calls: Calls::default(),
             grants: BTreeMap::new(),
             refused: BTreeMap::new(),
+            register_parts: Vec::new(),
+            told: None,
+            has_noted_groups: false,
             expected: 0,
             newest: 0,
             is_overtaken: false,
@@ -173,8 +182,9 @@ impl Links {
     }
 
     /// Whether the peer is a linked laptop whose owner may not read the document.
-    pub fn is_shut_out(&self, peer: PeerId, document: &Summary) -> bool {
-        self.open.get(&peer).and_then(Link::owner).is_some_and(|owner| !document.may_read(owner))
+    pub fn is_shut_out(&self, peer: PeerId, document: &Summary, register: &Register) -> bool {
+        let owner = self.open.get(&peer).and_then(Link::owner);
+        owner.is_some_and(|owner| register.role_of_laptop(peer, owner, document).is_none())
     }
 
     /// By how much to multiply the work in flight, so that a long link moves about as much as a short one.

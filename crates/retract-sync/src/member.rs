@@ -14,7 +14,7 @@ pub struct Profile {
     pub machine: String,
     /// Empty where the cluster has no offices.
     pub office: String,
-    /// Where other peers dial it.
+    /// Where other peers dial it: `HOST:PORT`, and `HOST:PORT/N` for a process's lane N after its first.
     pub address: String,
     /// Where clients reach it.
     pub url: String,
@@ -47,6 +47,10 @@ pub(crate) struct Backups {
 
 const RESTORED: u8 = 1;
 const GATHERING: u8 = 2;
+/// In the same byte. See [`Member::was_put_back`].
+const PUT_BACK: u8 = 4;
+/// Its upper half is one less than [`Member::usable_cores`].
+const CORES_SHIFT: u8 = 4;
 
 /// Names a folder, and so also its copies. Zero for one that the first release made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,16 +184,12 @@ impl Member {
     pub(crate) fn is_but_for_life(&self, other: &Self) -> bool {
         (self.incarnation, self.state, self.down, self.joined_ms, &self.profile, self.disk, &self.more)
             == (other.incarnation, other.state, other.down, other.joined_ms, &other.profile, other.disk, &other.more)
+            && self.is_new_lane() == other.is_new_lane()
     }
 
     /// `None` for an entry of an earlier release.
     pub(crate) fn key_mark(&self) -> Option<&KeyMark> {
         self.more.first_chunk()
-    }
-
-    /// It last ran release e710879b, or one before that.
-    pub fn is_of_earlier_release(&self) -> bool {
-        self.more.len() <= size_of::<KeyMark>()
     }
 
     pub(crate) fn backups(&self) -> Backups {
@@ -201,12 +201,42 @@ impl Member {
     }
 
     pub(crate) fn with_backups(mut self, backups: &Backups) -> Self {
+        let flags = u8::from(backups.has_restored) * RESTORED + u8::from(backups.is_gathering) * GATHERING;
+        let flags = flags | (self.flags() & !(RESTORED | GATHERING));
         self.more.truncate(size_of::<KeyMark>());
-        self.more.push(u8::from(backups.has_restored) * RESTORED + u8::from(backups.is_gathering) * GATHERING);
+        self.more.push(flags);
         if backups.is_gathering {
             self.more = postcard::to_extend(&backups.awaited, self.more).expect("a vector takes any length");
         }
         self
+    }
+
+    /// A laptop's owner chooses its entry.
+    fn flags(&self) -> u8 {
+        self.more.get(size_of::<KeyMark>()).copied().filter(|_| !self.is_laptop()).unwrap_or(0)
+    }
+
+    fn with_flags(mut self, flags: u8) -> Self {
+        self.more.get_mut(size_of::<KeyMark>()).into_iter().for_each(|own| *own |= flags);
+        self
+    }
+
+    /// Its folder has once gone back to an older state, so a copy there can be whole and yet lack what it had confirmed.
+    pub(crate) fn was_put_back(&self) -> bool {
+        self.flags() & PUT_BACK != 0
+    }
+
+    pub(crate) fn put_back_if(self, was_put_back: bool) -> Self {
+        self.with_flags(u8::from(was_put_back) * PUT_BACK)
+    }
+
+    /// How many lanes its process could run.
+    pub fn usable_cores(&self) -> usize {
+        usize::from(self.flags() >> CORES_SHIFT) + 1
+    }
+
+    pub(crate) fn with_usable_cores(self, cores: usize) -> Self {
+        self.with_flags((cores.clamp(1, crate::MAX_LANES) as u8 - 1) << CORES_SHIFT)
     }
 
     pub fn id(&self) -> PeerId {
@@ -230,5 +260,6 @@ pub enum Credential {
     Laptop {
         owner: String,
         id: String,
+        groups: Vec<String>,
     },
 }

@@ -1,8 +1,12 @@
-//! The authors that a peer knows of. There is no list of users, so a name is known once it has written or signed in.
+//! The authors that a peer knows of. A token needs no entry in any list, so a name is known once it has written or signed in.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::RangeInclusive;
 
 use retract_store::Request;
+use retract_text::{AuthorKind, Signature};
+use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{Action, Node, Time};
@@ -19,6 +23,45 @@ pub fn fold_name(name: &str) -> String {
     let plain: String = name.nfkc().collect();
     // Going through upper case gives `ß` and `ss`, and the two small sigmas, one form.
     plain.to_uppercase().to_lowercase().split_whitespace().collect::<Vec<_>>().join(" ").nfc().collect()
+}
+
+/// The hash of a [folded](fold_name) name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FoldedName(u128);
+
+impl FoldedName {
+    pub fn of(name: &str) -> Self {
+        let hash = blake3::hash(fold_name(name).as_bytes());
+        Self(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+
+    /// The ID for the token of an agent that works for this name. A run says no more of its token than that ID, so its
+    /// first half stands for the name.
+    pub fn token_id(self, random: u32) -> u64 {
+        ((self.0 >> 96) as u64) << 32 | u64::from(random)
+    }
+
+    /// Whom the writer may work for. That decides only whose edits are marked, never who gets in.
+    pub(crate) fn behind(by: &Signature) -> Option<RangeInclusive<Self>> {
+        let first = u128::from(by.token.filter(|_| by.kind == AuthorKind::Agent)?.id >> 32) << 96;
+        Some(Self(first)..=Self(first | u128::MAX >> 32))
+    }
+
+    /// The writer's own name, and those.
+    pub(crate) fn answering_for(by: &Signature) -> impl Iterator<Item = RangeInclusive<Self>> + use<> {
+        let own = Self::of(&by.author);
+        [own..=own].into_iter().chain(Self::behind(by))
+    }
+
+    pub(crate) fn parse(digest: &str) -> Option<Self> {
+        u128::from_str_radix(digest, 16).ok().map(Self)
+    }
+}
+
+impl fmt::Display for FoldedName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
 }
 
 /// Authors, each with the greatest time of issue among their tokens that were seen, or else zero.
@@ -66,7 +109,9 @@ impl Node {
         let mut known: BTreeMap<&str, u64> = self.bearers.iter().map(|(name, ms)| (name.as_str(), *ms)).collect();
         let writers =
             self.agenda.census.authors.iter().filter(|(_, folded)| asked.contains(*folded)).map(|(name, _)| name);
-        for name in writers.chain(self.members().filter_map(|member| member.profile.owner.as_ref())) {
+        let users = asked.iter().filter_map(|name| self.register().user(name));
+        let users = users.filter(|user| user.first_signed_in_ms().is_some()).map(|user| &user.name);
+        for name in writers.chain(users).chain(self.members().filter_map(|member| member.profile.owner.as_ref())) {
             known.entry(name).or_default();
         }
         let matching = known.into_iter().filter(|(name, _)| asked.contains(&fold_name(name)));

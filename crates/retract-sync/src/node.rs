@@ -23,11 +23,12 @@ use crate::provenance::{self, Keeping, Notary};
 use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica, Reply};
 use crate::requests::Requests;
 use crate::roster::{self, Roster};
+use crate::sickness::Sickness;
 use crate::survey::Surveys;
 use crate::twins::Twins;
 use crate::vitals::Vitals;
-use crate::wire::{self, DocMessage, Message, Stamp};
-use crate::{Action, Config, Counters, DocId, Level, Names, PeerId, Ring, Time, Tuning};
+use crate::wire::{self, DocMessage, Message, Question, Stamp};
+use crate::{Action, Config, Counters, DocId, Level, Names, PeerId, Register, Ring, Time, Tuning};
 
 /// How often timers are looked at while anything is in progress, and while nothing is.
 const BUSY_TICK_MS: u64 = 40;
@@ -53,6 +54,7 @@ pub struct Node {
     pub(crate) disk: DiskState,
     pub(crate) phase: Phase,
     pub(crate) vitals: Vitals,
+    pub(crate) sickness: Sickness,
 
     pub(crate) roster: Roster,
     pub(crate) ring: Ring,
@@ -81,8 +83,9 @@ pub struct Node {
 
 impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Config { me, join, key_mark, release, seed, tuning } = config;
+        let Config { me, join, key_mark, release, usable_cores, seed, tuning } = config;
         let mut roster = Roster::recover(&recovered).unwrap_or_default();
+        roster.register = Register::recover(&recovered.blobs, me.owner.as_deref());
         // A new cluster has no earlier release to wait for.
         let is_founding = roster.cluster.is_some() && roster.len() == 0;
         roster.level = roster.level.max(if is_founding { release.level } else { Level::FIRST });
@@ -104,6 +107,7 @@ impl Node {
             disk: DiskState::default(),
             phase: Phase::default(),
             vitals: Vitals::default(),
+            sickness: Sickness::default(),
             roster,
             ring: Ring::default(),
             gossip: Gossip::default(),
@@ -129,10 +133,12 @@ impl Node {
             node.recover_evidence(&recovered.blobs);
         }
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
+        node.gossip.usable_cores = usable_cores;
         node.start_membership(me, key_mark, release, join, &recovered.blobs);
         for entry in node.roster.revoked() {
             node.endings.hear(entry, None);
         }
+        node.store_register();
         node.recover_undated(&recovered.blobs);
         node.note_laptops_at_start();
         node.review_clock();
@@ -294,7 +300,8 @@ impl Node {
             || self.agenda.agreements.is_busy()
             || self.gossip.is_busy()
             || self.contacts.is_dialling();
-        (self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS }).min(self.next_beat_ms())
+        let usual_ms = self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS };
+        self.sickness.due_ms.into_iter().fold(usual_ms.min(self.next_beat_ms()), u64::min)
     }
 
     /// Harmless when early.
@@ -328,6 +335,7 @@ impl Node {
         self.review_briefing();
         self.review_clock();
         self.review_phase();
+        self.review_sickness(since_last_tick_ms);
         self.tick_links();
         self.announce_if_due();
         self.catch_up_some();
@@ -361,10 +369,11 @@ impl Node {
             Completion::Durable { through } => self.on_disk_synced(through),
             Completion::Loaded { doc, stored } => self.on_loaded(DocId(doc), stored),
             Completion::SnapshotWanted { doc } => _ = self.with(DocId(doc), Replica::want_snapshot),
+            Completion::PackWanted { docs } => self.on_pack_wanted(docs),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { name } if name == holders::BLOB => self.on_departures_stored(),
-            Completion::BlobStored { .. } => {}
+            Completion::BlobStored { name } => self.on_blob_stored(&name),
             Completion::Kept { docs } => self.on_kept(docs.into_iter().map(DocId)),
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
             Completion::Failed { reason } => {
@@ -440,6 +449,13 @@ impl Node {
                 Message::Alarms(notices) => self.on_alarms(from, notices),
                 Message::CompareAlarms { digest } => self.on_compare_alarms(from, digest),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
+                Message::List { id, mut wanted, scope } => {
+                    wanted.filter.scope = scope;
+                    self.on_survey(from, id, Question::List(*wanted));
+                }
+                Message::RegisterParts(parts) => {
+                    _ = self.links.open.entry(from).and_modify(|it| it.register_parts = parts)
+                }
                 Message::Report { id, number, report } => self.on_report(from, id, number, *report),
             }
         }
@@ -489,6 +505,7 @@ impl Node {
             DocMessage::Key(key, message) => self.on_key_message(from, doc, key, *message),
             DocMessage::AskAccord | DocMessage::Accord(_) => {}
             DocMessage::Readers(readers) => self.on_readers(from, doc, readers),
+            DocMessage::Filed(filing) => self.on_filed(from, doc, &filing),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {

@@ -290,7 +290,9 @@ impl Node {
             // a true retry builds the same change, and other content has another ID.
             let homes = self.ring.homes(doc, MIN_REPLICAS);
             let mut peers = self.ring.likely_holders(doc);
-            peers.retain(|peer| homes.contains(peer) || self.links.open.contains_key(peer));
+            peers.retain(|peer| {
+                homes.contains(peer) || (self.links.open.contains_key(peer) && self.may_be_in_lane(doc, *peer))
+            });
             let patient = self.now.steady_ms - request.started_ms < self.tuning.patience_ms;
             poll = self.poll_peers(doc, &peers, request.asked);
             if poll.waiting && (patient || !self.is_overdue(request)) {

@@ -4,19 +4,21 @@ mod room;
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
-use retract_store::Stored;
+use retract_store::{DocKey, Request, Stored};
 use retract_text::Version;
 
 use self::room::Room;
 pub(crate) use self::room::{Errand, Lease};
 use crate::jobs::{Product, SnapshotPlan, Work};
-use crate::replica::{Eviction, Inbox, Replica};
-use crate::{DocId, JobResult, Node, Time};
+use crate::replica::{Activity, Eviction, Haste, Inbox, Replica};
+use crate::{Action, DocId, JobResult, Level, Node, Time};
 
 /// How many documents load at once for no client: to learn what they hold, or to be compacted.
 const BACKGROUND_LOADS: usize = 8;
 /// Each snapshot in progress holds a second copy of its document.
 const SNAPSHOTS_AT_ONCE: usize = 2;
+/// With so many waiting for theirs, others leave memory without one.
+const SNAPSHOTS_WAITING: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Residency {
@@ -24,12 +26,17 @@ pub(crate) struct Residency {
     pub left_unsynced: BTreeMap<DocId, u64>,
     /// Documents that changed after their last stored summary, or were left with automatic runs open.
     pub to_examine: VecDeque<DocId>,
+    /// The automatic runs that this peer has to end, of documents that are not in memory.
+    pub parked: BTreeMap<DocId, Activity>,
     pub memory_bytes: usize,
+    /// What the other lanes of the process leave unused of their budgets.
+    spare_bytes: usize,
     pub room: Room,
     to_snapshot: VecDeque<DocId>,
     /// One of `to_snapshot` may be able to start.
     pub snapshots_due: bool,
     pub snapshots_running: usize,
+    has_allowed_packs: bool,
     /// Snapshots that wait for their document's stored bytes, with the version that those should have. The store
     /// answers even if the copy has been dropped since.
     pub compacting: BTreeMap<DocId, (SnapshotPlan, Version)>,
@@ -39,6 +46,10 @@ impl Residency {
     pub fn queue_snapshot(&mut self, doc: DocId) {
         self.to_snapshot.push_back(doc);
         self.snapshots_due = true;
+    }
+
+    pub fn has_few_snapshots_waiting(&self) -> bool {
+        self.to_snapshot.len() < SNAPSHOTS_WAITING
     }
 }
 
@@ -65,6 +76,7 @@ impl Node {
         self.with(doc, Replica::erase);
         self.docs.remove(&doc);
         self.agenda.census.remove(doc);
+        self.agenda.changes.note_altered(doc);
         self.agenda.residency.room.note_weight(doc, 0);
         self.twins.remove(doc);
         self.keeping.forget(doc);
@@ -88,8 +100,9 @@ impl Node {
         if let Some((plan, version)) = self.agenda.residency.compacting.remove(&doc) {
             self.context(doc).start_job(Work::Compact { plan, version, stored });
         } else if let Some(replica) = self.docs.get(&doc).filter(|it| it.is_loading()) {
-            let is_awaited = replica.is_load_awaited();
-            self.context(doc).start_job(Work::Build { doc, stored, is_awaited });
+            let (is_awaited, waiting) =
+                (replica.is_load_awaited(), replica.summary.waiting.clone().unwrap_or_default());
+            self.context(doc).start_job(Work::Build { doc, stored, is_awaited, waiting });
         }
     }
 
@@ -117,6 +130,7 @@ impl Node {
             Vec::from_iter(self.links.open.keys().copied()).into_iter().for_each(|peer| self.beat(peer));
         }
         inbox.into_iter().for_each(|(from, bytes)| self.dispatch_all(from, &bytes));
+        self.with(doc, Replica::end_due_runs);
         self.with(doc, Replica::send_pulls);
         self.with(doc, Replica::write_acceptance);
         self.advance_requests_for(doc);
@@ -142,8 +156,18 @@ impl Node {
         self.with(plan.doc, |replica, cx| replica.on_snapshot_made(cx, plan, bytes));
     }
 
+    pub(crate) fn on_pack_wanted(&mut self, mut docs: Vec<DocKey>) {
+        docs.retain(|doc| self.with(DocId(*doc), Replica::prepare_to_pack) == Some(true));
+        self.actions.push_back(Action::Disk(Request::Pack { docs }));
+    }
+
     /// Has each document in memory do its chores, and evicts.
     pub(crate) fn review_memory(&mut self) {
+        // A laptop must keep no bytes of a document that it has had to give up, and a pack does for a while.
+        let may_pack = self.level() >= Level::SECOND && !self.own_entry().is_laptop();
+        if may_pack && !std::mem::replace(&mut self.agenda.residency.has_allowed_packs, true) {
+            self.actions.push_back(Action::Disk(Request::AllowPacks { least: self.tuning.pack_documents }));
+        }
         let pressed = std::mem::take(&mut self.agenda.residency.memory_bytes) > self.tuning.resting_bytes;
         let mut evictable = Vec::new();
         self.with_each(
@@ -158,13 +182,19 @@ impl Node {
             let hurry = cheap && memory_bytes > self.tuning.resting_bytes;
             let idle_ms = if hurry { self.tuning.idle_ms / 15 } else { self.tuning.idle_ms };
             let idle = !is_watched && used_ms.is_none_or(|used_ms| self.now.steady_ms - used_ms >= idle_ms);
-            if (idle || memory_bytes > self.tuning.memory_budget_bytes) && self.with(doc, Replica::evict) == Some(true)
-            {
+            let is_full = memory_bytes > self.tuning.memory_budget_bytes + self.agenda.residency.spare_bytes;
+            let haste = if is_full { Haste::RoomIsNeeded } else { Haste::Idle };
+            if (idle || is_full) && self.with(doc, |replica, cx| replica.evict(cx, haste)) == Some(true) {
                 self.drop_copy(doc);
             }
         }
         // Only now, since it evicts documents too.
         self.examine_some();
+    }
+
+    /// Lets documents stay in memory up to this much beyond the budget.
+    pub fn set_spare_memory(&mut self, bytes: usize) {
+        self.agenda.residency.spare_bytes = bytes;
     }
 
     /// Before a clean stop: asks the store to note every summary, so that the next start loads nothing.

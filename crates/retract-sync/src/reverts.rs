@@ -1,5 +1,6 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
+use retract_prose::is_same_name;
 use retract_text::{
     AuthorKind, ChangeId, Choices, Document, Key, Patch, RunId, Selection, Signature, Version, Written,
 };
@@ -83,7 +84,9 @@ impl Node {
     fn may_write_in(&self, doc: DocId, run: RunId, laptop: PeerId) -> bool {
         let owner = self.member(laptop).and_then(|member| member.profile.owner.as_ref());
         let begun = self.docs[&doc].in_memory().document.signature(run);
-        begun.is_some_and(|begun| owner == Some(&begun.author) || begun.origin.parse().ok() == Some(laptop))
+        begun.is_some_and(|begun| {
+            owner.is_some_and(|it| is_same_name(it, &begun.author)) || begun.origin.parse().ok() == Some(laptop)
+        })
     }
 
     /// The peer that took the run's latest edit, or else where it began.

@@ -1,4 +1,6 @@
-//! Revoked credentials: a set that only grows, and spreads and is stored with the roster. Their dates are in it too.
+//! Revoked credentials: a set that spreads and is stored with the roster. Their dates are in it too. It only grows, but for
+//! the revocations of tokens that have long expired.
+//! The entries of the firm's [register](crate::Register) go the same way between servers.
 //!
 //! A peer that has been away cannot know what was revoked meanwhile. So each link begins with a question about that, and
 //! after a start or a sleep nobody is let in until every neighbour in reach has answered. With none in reach, all are.
@@ -9,14 +11,18 @@ use retract_store::Request;
 
 use crate::clocks::Instant;
 use crate::contacts::Reach;
-use crate::endings::{Date, Ending, Endings};
+use crate::endings::{DEED, Date, Ending, Endings, HORIZON, deed_ms_in, expiry_in};
+use crate::firm::{MORE, is_entry};
 use crate::wire::{Message, Stamp};
-use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
+use crate::{Action, Credential, EntryId, Error, Member, Node, PeerId, Revocation, Time};
 
 /// The revocations that this server took without knowing the cluster's time, each with its date's mark and the wall clock then.
 const UNDATED_BLOB: &str = "undated";
 const MAX_REVOCATIONS: usize = 200_000;
 const MAX_REVOCATION_BYTES: usize = 200;
+const DAY_MS: u64 = 86_400_000;
+/// How long a revocation outlasts its token. A clock can be slow, and an offline laptop's edits are marked only until then.
+const OUTLASTS_MS: u64 = 7 * DAY_MS;
 /// The first repeat of a question, in case it was lost. Later ones back off, since the answer may be large.
 const REPEAT_MS: u64 = 250;
 /// How many servers beyond its neighbours a returning one tries, since a whole large cluster may start at once.
@@ -82,29 +88,55 @@ impl Node {
         if credential.len() > MAX_REVOCATION_BYTES {
             return Err(Error::Refused("a credential's name has at most 200 bytes"));
         }
-        if self.own_revocations().1 as usize - self.endings.len() >= MAX_REVOCATIONS {
+        // By this machine's clock and the cluster's, so that it takes both to drop one early.
+        let known_ms = expiry_in(credential).and(self.clocks.earliest_now(now)).map(|ms| ms.min(now.unix_ms));
+        if let Some(days) = known_ms.map(|ms| ms.saturating_sub(OUTLASTS_MS) / DAY_MS) {
+            self.merge_revocations(vec![format!("{HORIZON}{}", days * DAY_MS)]);
+        }
+        if self.roster.revoked_credentials() >= MAX_REVOCATIONS {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
+        let date = self.date_for(now, credential);
+        self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
+        self.follow_roster();
+        Ok(())
+    }
+
+    /// For good, if clocks that were once set far ahead would have it dropped at once.
+    pub fn revocation_until(&self, now: Time, id: String, expires_ms: u64) -> Revocation {
+        let is_kept = expires_ms > self.roster.horizon_ms.max(now.unix_ms);
+        if is_kept { Revocation::Expiring { id, expires_ms } } else { Revocation::Id(id) }
+    }
+
+    /// The date to merge with a revocation that is made here.
+    pub(crate) fn date_for(&mut self, now: Time, credential: &str) -> Option<String> {
         self.review_clock();
         let last_grown = || self.docs.values().filter_map(|replica| replica.summary.growth()?.last_ms()).max();
         let (ms, mark) = (self.clocks.earliest_now(now).or_else(last_grown).unwrap_or(0), self.random() as u32);
+        // No deed is late until it has its true date.
+        let ms = if credential.starts_with(DEED) { 0 } else { ms };
         let date = Endings::date(credential, Date { peer: self.me, mark, ms }).filter(|_| !self.is_revoked(credential));
         if let Some(date) = date.clone().filter(|_| self.clocks.time_at(now.steady_ms).is_none()) {
             self.gossip.revocations.unchecked.push(date);
             self.gossip.revocations.undated.push((credential.to_owned(), mark, self.clocks.instant(now)));
             self.store_undated();
         }
-        self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
-        self.follow_roster();
-        Ok(())
+        date
     }
 
     /// For when the process has come to know the cluster's time.
     pub(crate) fn date_revocations(&mut self) {
+        // In doubt a revocation came early and a deed late, but before all that followed it here.
+        let mut next_ms = u64::MAX;
         let date = |(credential, mark, then): (String, u32, Instant)| {
-            Endings::date(&credential, Date { peer: self.me, mark, ms: self.clocks.earliest_at(then)? })
+            let is_deed = credential.starts_with(DEED);
+            let ms = if is_deed { self.clocks.latest_at(then)?.min(next_ms) } else { self.clocks.earliest_at(then)? };
+            next_ms = next_ms.min(ms.saturating_sub(1));
+            Endings::date(&credential, Date { peer: self.me, mark, ms })
         };
-        let dates = Vec::from_iter(std::mem::take(&mut self.gossip.revocations.undated).into_iter().filter_map(date));
+        let undated = std::mem::take(&mut self.gossip.revocations.undated);
+        let mut dates = Vec::from_iter(undated.into_iter().rev().filter_map(date));
+        dates.reverse();
         if !dates.is_empty() {
             self.gossip.revocations.dated_by = Some(self.gossip.next_store());
             self.gossip.hasten_store();
@@ -142,8 +174,11 @@ impl Node {
         self.roster.revoked().contains(credential)
     }
 
-    /// The revocation would survive a power cut here.
+    /// The revocation, or the entry of this [receipt](EntryId::receipt), would survive a power cut here.
     pub fn has_stored_revocation(&self, credential: &str) -> bool {
+        if let Some(id) = EntryId::in_receipt(credential) {
+            return self.has_stored_in_register(id);
+        }
         let Revocations { unstored, storing, .. } = &self.gossip.revocations;
         self.is_revoked(credential) && !unstored.contains(credential) && !storing.contains(credential)
     }
@@ -152,9 +187,22 @@ impl Node {
         self.roster.revoked().iter().map(String::as_str)
     }
 
+    /// Rises with each change to those.
+    pub fn revocations_revision(&self) -> u64 {
+        self.roster.revoked_revision
+    }
+
     pub(crate) fn merge_revocations(&mut self, mut revoked: Vec<String>) {
-        revoked.retain(|entry| self.roster.revoke(entry));
-        if revoked.is_empty() {
+        self.roster.register.is_whole &= revoked.last().is_none_or(|last| last != MORE);
+        let (before, narrowings) = (self.register().revision(), self.register().narrowings());
+        revoked.retain(|entry| match self.roster.register.take_excerpt(entry) {
+            Some(news) => {
+                news.into_iter().for_each(|request| self.actions.push_back(Action::Disk(request)));
+                false
+            }
+            None => entry != MORE && self.roster.revoke(entry),
+        });
+        if revoked.is_empty() && self.register().revision() == before {
             return;
         }
         // So that what each copy holds now is noted apart from what comes next.
@@ -170,9 +218,21 @@ impl Node {
                 self.with(doc, |replica, cx| replica.note_revocation(cx, Ending { at_ms, heard_ms }));
             }
         }
-        self.gossip.revocations.unstored.extend(revoked.iter().cloned());
-        self.gossip.revocations.news.extend(revoked.iter().cloned());
-        self.gossip.hasten_store();
+        earliest_ms.into_iter().for_each(|at_ms| self.roster.register.judge_again_from(at_ms));
+        // Its entry is listed by a time that may be far off.
+        let deed_ms = revoked.iter().filter_map(|entry| deed_ms_in(entry)).filter(|ms| *ms > 0).min();
+        deed_ms.into_iter().for_each(|_| self.roster.register.judge_again_from(0));
+        let earliest_ms = earliest_ms.into_iter().chain(deed_ms).min();
+        for name in revoked.iter().filter(|name| !is_entry(name)) {
+            self.gossip.revocations.unstored.insert(name.clone());
+            self.gossip.hasten_store();
+        }
+        self.gossip.revocations.news.extend(revoked);
+        if self.gossip.joined && (earliest_ms.is_some() || self.register().narrowings() != narrowings) {
+            self.review_late_deeds(earliest_ms);
+        }
+        self.take_back_late_grants();
+        self.follow_register();
         self.actions.push_back(Action::Revoked);
         let links = self.links.open.iter();
         let barred = links.filter(|(peer, link)| !self.admits(**peer, &link.credential)).map(|(peer, _)| *peer);
@@ -188,7 +248,13 @@ impl Node {
             self.gossip.revocations.returning = None;
         }
         let Revocations { returning, questions, .. } = &self.gossip.revocations;
-        returning.is_none() && !questions.iter().any(|(peer, it)| it.has_more && self.reach(*peer) == Reach::InTouch)
+        let has_more = |(peer, it): (&PeerId, &Question)| it.has_more && self.reach(*peer) == Reach::InTouch;
+        let is_briefed = returning.is_none() && !questions.iter().any(has_more);
+        let was_whole = std::mem::replace(&mut self.roster.register.is_whole, is_briefed);
+        if is_briefed && !was_whole && self.register().narrowings() > 0 {
+            self.review_late_deeds(None);
+        }
+        is_briefed
     }
 
     /// On a large ring a partition can leave a server among others that it has no reason to dial. Says whether it dials any.
@@ -273,6 +339,7 @@ impl Node {
         }
         due.into_iter().for_each(|(peer, stamp)| self.send_question(peer, stamp));
         if self.is_briefed(self.now) {
+            self.take_back_late_grants();
             for (peer, credential) in std::mem::take(&mut self.gossip.revocations.held) {
                 self.handle_link_up(self.now, peer, credential, None);
             }
@@ -290,11 +357,12 @@ impl Node {
 
     /// The digest and the size of the set.
     fn own_revocations(&self) -> (u64, u64) {
-        (self.roster.revoked_digest(), self.roster.revoked().len() as u64)
+        (self.roster.revoked_digest(), (self.roster.revoked().len() + self.register().len()) as u64)
     }
 
     fn send_question(&mut self, peer: PeerId, stamp: Stamp) {
         let (digest, count) = self.own_revocations();
+        self.tell_of_register(peer);
         self.links.send(peer, &Message::AskRevocations { stamp, digest, count });
     }
 
@@ -307,16 +375,20 @@ impl Node {
         let (own_digest, own_count) = self.own_revocations();
         let has_more = (count >= own_count || (was_away && count > 0)) && digest != own_digest;
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
-        let revoked = self.revoked_unless(digest);
+        let revoked = self.revoked_unless(from, digest);
         self.links.send(from, &Message::Revocations { stamp, revoked });
     }
 
     /// What to tell a peer whose revocations have this digest. So as to mark no honest work, a date waits for its correction.
-    pub(crate) fn revoked_unless(&self, digest: u64) -> Vec<String> {
-        let mut revoked = self.roster.revoked_unless(digest);
+    pub(crate) fn revoked_unless(&mut self, peer: PeerId, digest: u64) -> Vec<String> {
+        if digest == self.roster.revoked_digest() ^ self.digest_offset(peer) {
+            return Vec::new();
+        }
+        let mut revoked = Vec::from_iter(self.roster.revoked().iter().cloned());
         if self.clocks.is_learning() {
             revoked.retain(|entry| !self.gossip.revocations.unchecked.contains(entry));
         }
+        revoked.extend(self.register_for(peer));
         revoked
     }
 
@@ -330,11 +402,24 @@ impl Node {
 
     pub(crate) fn on_revocations(&mut self, from: PeerId, stamp: Stamp, revoked: Vec<String>) {
         let Revocations { questions, returning, .. } = &mut self.gossip.revocations;
-        if questions.get(&from).is_some_and(|question| question.stamp == stamp) {
+        if questions.get(&from).is_none_or(|question| question.stamp != stamp) {
+            return;
+        }
+        if revoked.last().is_none_or(|last| last != MORE) {
             questions.remove(&from);
             returning.iter_mut().for_each(|(_, heard)| _ = heard.insert(from));
-            self.merge_revocations(revoked);
-            self.follow_roster();
+        }
+        self.take_revocations(from, revoked);
+        self.follow_roster();
+    }
+
+    /// Asks for the rest, if a server has sent only some.
+    pub(crate) fn take_revocations(&mut self, from: PeerId, revoked: Vec<String>) {
+        let is_all = revoked.last().is_none_or(|last| last != MORE);
+        self.merge_revocations(revoked);
+        if !is_all {
+            self.ask_for_revocations(from);
+            self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = true);
         }
     }
 }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use retract_store::Recovered;
 
-use crate::endings::{Date, Endings};
+use crate::endings::{Date, Endings, HORIZON, expiry_in, is_date};
 use crate::ids::{hash_bytes, mix};
 use crate::member::Start;
 use crate::wire::Visitors;
-use crate::{ClusterId, DiskId, DocId, Level, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile};
+use crate::{
+    ClusterId, DiskId, DocId, Level, Life, Marks, Member, MemberState, PastVisitors, PeerId, Profile, Register,
+};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
@@ -34,6 +36,14 @@ pub(crate) struct Roster {
     /// Each with its hash.
     members: BTreeMap<PeerId, (Arc<Member>, u64)>,
     revoked: BTreeSet<String>,
+    /// How many of those are dates.
+    dates: usize,
+    /// The time in their [`HORIZON`].
+    pub horizon_ms: u64,
+    /// Rises with each change to them.
+    pub revoked_revision: u64,
+    /// Stored apart.
+    pub register: Register,
     /// None until this peer has had a whole roster from a server that has one. This is stored, but not merged.
     pub cluster: Option<ClusterId>,
     /// The highest that this peer lists and knows the cluster to have reached. Likewise.
@@ -80,6 +90,10 @@ impl Roster {
         &self.revoked
     }
 
+    pub fn revoked_credentials(&self) -> usize {
+        self.revoked.len() - self.dates
+    }
+
     /// The greatest number that any loss of data has had, counting the laptops that were given up.
     pub fn latest_loss_of_any(&self) -> u64 {
         self.latest_loss.max(self.latest_laptop_loss)
@@ -106,16 +120,12 @@ impl Roster {
     }
 
     pub fn digest(&self) -> u64 {
-        self.members_digest ^ self.revoked_digest
+        self.members_digest ^ self.revoked_digest()
     }
 
+    /// With the register's.
     pub fn revoked_digest(&self) -> u64 {
-        self.revoked_digest
-    }
-
-    /// All of them, for a peer whose set has another digest.
-    pub fn revoked_unless(&self, digest: u64) -> Vec<String> {
-        if digest == self.revoked_digest { Vec::new() } else { self.revoked.iter().cloned().collect() }
+        self.revoked_digest ^ self.register.digest()
     }
 
     /// A laptop can claim an ID that its server has yet to hear of, so it never outranks a server.
@@ -157,12 +167,25 @@ impl Roster {
         self.members_digest ^= self.members.remove(&peer).map_or(0, |(_, hash)| hash);
     }
 
-    /// Says whether the revocation was news.
+    /// Says whether the revocation, or the register's entry, was news.
     pub fn revoke(&mut self, credential: &str) -> bool {
+        if crate::firm::is_entry(credential) {
+            return self.register.add(credential);
+        }
+        if let Some(ms) = horizon_in(credential).filter(|ms| *ms > self.horizon_ms) {
+            self.horizon_ms = ms;
+            for dropped in self.revoked.extract_if(.., |entry| is_behind(entry, ms)) {
+                self.revoked_digest ^= hash_bytes(dropped.as_bytes());
+                self.dates -= usize::from(is_date(&dropped));
+            }
+        }
         // Earlier releases kept notes on wrong clocks here.
-        let fresh = !credential.starts_with("clock:") && self.revoked.insert(credential.to_owned());
+        let is_idle = credential.starts_with("clock:") || is_behind(credential, self.horizon_ms);
+        let fresh = !is_idle && self.revoked.insert(credential.to_owned());
         if fresh {
             self.revoked_digest ^= hash_bytes(credential.as_bytes());
+            self.dates += usize::from(is_date(credential));
+            self.revoked_revision += 1;
         }
         fresh
     }
@@ -265,6 +288,14 @@ impl Roster {
     }
 }
 
+fn horizon_in(entry: &str) -> Option<u64> {
+    entry.strip_prefix(HORIZON)?.parse().ok()
+}
+
+fn is_behind(entry: &str, horizon_ms: u64) -> bool {
+    horizon_in(entry).or_else(|| expiry_in(entry)).is_some_and(|ms| ms < horizon_ms)
+}
+
 fn early((incarnation, state, down, joined_ms, profile): EarlyMember) -> Member {
     let marks = Marks { is_known: true, ..Marks::default() };
     Member { incarnation, state, down, marks, ..Member::new(profile, joined_ms) }
@@ -291,6 +322,21 @@ mod tests {
         assert_eq!(roster.get(PeerId(7)).unwrap().profile.address, "a:1");
         assert!(roster.revoked().contains("lost") && roster.cluster == Some(ClusterId::UPGRADED));
         assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
+    }
+
+    #[test]
+    fn the_latest_horizon_drops_the_same_revocations_in_any_order() {
+        let kept = ["at:7/1/2:expiring:20:b", "at:8/1/2:id:c", "expiring:20:b", "horizon:20", "id:c"];
+        let mut all = [&kept[..], &["at:6/1/2:expiring:19:a", "expiring:19:a", "horizon:10"]].concat();
+        let mut least = Roster::default();
+        kept.iter().for_each(|entry| _ = least.revoke(entry));
+        for seed in 0..50 {
+            fastrand::Rng::with_seed(seed).shuffle(&mut all);
+            let mut roster = Roster::default();
+            all.iter().for_each(|entry| _ = roster.revoke(entry));
+            assert_eq!(Vec::from_iter(roster.revoked()), kept);
+            assert_eq!((roster.digest(), roster.revoked_credentials()), (least.digest(), 3));
+        }
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Runs as a client sees them: who may write to one, and which takes an edit that names none.
 
+use retract_prose::is_same_name;
 use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
 
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
-use crate::replica::Replica;
+use crate::replica::{Activity, Replica};
 use crate::{DocId, EditRequest, Error, Node, Time, Writer};
 
 impl Node {
@@ -120,10 +121,16 @@ impl Node {
 
     /// The machine has slept for longer than the pause that ends a run, or its clock was set forward.
     pub(crate) fn end_runs_after_sleep(&mut self) {
-        self.with_each(|index| &index.loaded, |replica, cx| _ = replica.end_all_runs(cx));
+        self.agenda.residency.parked.values_mut().for_each(Activity::note_sleep);
+        self.with_each(|index| &index.loaded, Replica::end_runs_after_sleep);
     }
 
     pub(crate) fn resume_runs(&mut self) {
+        let parked = self.agenda.residency.parked.iter().filter(|_| self.disk.failure.is_none());
+        for doc in Vec::from_iter(parked.filter(|(_, it)| it.has_due_run(self.now, &self.tuning)).map(|(doc, _)| *doc))
+        {
+            self.ensure_loaded(doc);
+        }
         for doc in self.agenda.resuming.next_turn() {
             if self.docs.get(&doc).is_none_or(|it| it.role == CopyRole::Guest) || self.disk.failure.is_some() {
                 self.agenda.resuming.remove(doc);
@@ -136,5 +143,5 @@ impl Node {
 
 fn check_author(document: &Document, run: RunId, writer: &Writer) -> Result<(), Error> {
     let signature = document.signature(run).ok_or(retract_text::Error::UnknownRun(run))?;
-    if signature.author == writer.author { Ok(()) } else { Err(Error::NotYourRun(run)) }
+    if is_same_name(&signature.author, &writer.author) { Ok(()) } else { Err(Error::NotYourRun(run)) }
 }

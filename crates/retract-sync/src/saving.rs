@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::holders::Rest;
 use crate::placement::Epoch;
 use crate::replica::{Replica, Wait};
+use crate::sickness::Race;
 use crate::wire::{DocMessage, Stamp, Witnessed};
 use crate::{DocId, MAX_REPLICAS, Node, PeerId, Time};
 
@@ -28,6 +29,7 @@ pub(crate) struct Saving {
     pub waits: BTreeMap<Wait, (DocId, Stamp, u64)>,
     /// Changes confirmed elsewhere before they were durable here, each after the ticket of its append.
     pub awaiting_disk: Vec<(u64, DocId, Stamp)>,
+    pub race: Race,
     /// Confirmations for others, each to send once its append is durable. In that order. A laptop's names what to seal.
     pub owed: VecDeque<(u64, PeerId, DocId, DocMessage<'static>, Vec<Head>)>,
     /// `Confirm`s that name changes which have yet to arrive, perhaps of a document that has no replica here.
@@ -165,6 +167,9 @@ impl Node {
         }
         let saving = &mut self.agenda.saving;
         let durable: Vec<_> = saving.awaiting_disk.extract_if(.., |(appended, ..)| *appended <= through).collect();
+        if !durable.is_empty() {
+            self.judge_commit(!self.agenda.saving.awaiting_disk.is_empty());
+        }
         for (_, doc, stamp) in durable {
             self.with(doc, |replica, cx| replica.end_saving(cx, stamp));
         }

@@ -1,11 +1,12 @@
 //! What a peer knows about a document without loading it.
 
+use retract_prose::is_same_name;
 use retract_text::{Document, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::growth::Growth;
 use crate::holders::read_tenures;
-use crate::{Access, PeerId, Tenure};
+use crate::{Access, Filing, PeerId, Tenure};
 
 /// The document attributes that this crate reads.
 pub mod attribute {
@@ -18,6 +19,10 @@ pub mod attribute {
     pub const ACCESS_CHANGE: &str = "access/";
     /// In the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
     pub const RECORD: &str = " ";
+    /// A number and the matter that the document is in. See [`crate::Filing`].
+    pub const MATTER: &str = "matter";
+    /// Not empty while the document is in the trash.
+    pub const TRASHED: &str = "trashed";
     /// Empty. Its signature names the token that made the document, which the import cannot. Earlier releases wrote none.
     pub const CREATED: &str = "created";
     /// Followed by a sweep's name. See [`crate::SweepKeys::order_to_undo`].
@@ -47,10 +52,10 @@ pub struct Summary {
     pub replicas: u8,
     /// Who may open it. Empty: everyone. Where merged removals have left nobody, it holds the empty name.
     pub access: Vec<String>,
-    pub pins: Vec<PeerId>,
+    pub pins: Box<[PeerId]>,
     pub version: Version,
     pub chars: u32,
-    pub creator: String,
+    pub creator: Box<str>,
     pub created_ms: u64,
     /// When the newest run or revert began. The same on every replica, so that lists page consistently.
     pub changed_ms: u64,
@@ -65,6 +70,12 @@ pub struct Summary {
     /// The list of its holders. Likewise.
     #[serde(skip)]
     pub(crate) tenures: Box<[Tenure]>,
+    /// Likewise. It may be of an earlier version, so read it with [`crate::Node::waiting`].
+    #[serde(skip)]
+    pub(crate) waiting: Option<Box<crate::Waiting>>,
+    /// Likewise.
+    #[serde(skip)]
+    pub filing: Filing,
 }
 
 /// The versions that servers have lost, which nobody has given up and the document still lacks.
@@ -97,8 +108,14 @@ fn keep_latest<T>(entries: &mut Vec<T>, time_ms: impl Fn(&T) -> u64) {
 }
 
 impl Summary {
-    pub fn may_read(&self, author: &str) -> bool {
-        self.access.is_empty() || self.access.iter().any(|name| name == author)
+    /// Whether the document's own list lets an author in. Rights are for [`crate::Register::allows`] to decide.
+    pub(crate) fn lists(&self, author: &str) -> bool {
+        self.access.is_empty() || self.access.iter().any(|name| is_same_name(name, author))
+    }
+
+    /// By its own list, or by a matter.
+    pub fn is_restricted(&self) -> bool {
+        !self.access.is_empty() || !self.filing.matters.is_empty()
     }
 
     /// The document is the cluster's own record of something, and is in no list.
@@ -130,7 +147,9 @@ impl Summary {
         if self.created_ms == 0
             && let Some((import, signature)) = document.runs().next().filter(|(_, first)| first.time_ms == 0)
         {
-            self.creator.clone_from(&signature.author);
+            if *self.creator != *signature.author {
+                self.creator = signature.author[..].into();
+            }
             self.created_ms = document.run(import).and_then(|run| run.closed_ms).unwrap_or(0);
         }
         let last_run = document.runs().next_back().map(|(_, signature)| signature);
@@ -152,12 +171,16 @@ impl Summary {
         let replicas = replicas.unwrap_or(MIN_REPLICAS).clamp(MIN_REPLICAS, MAX_REPLICAS) as u8;
         let or_nobody = |names: Vec<String>| if names.is_empty() { vec![String::new()] } else { names };
         let access = Access::of(document).authors().map(or_nobody).unwrap_or_default();
-        let pins: Vec<PeerId> = (document.attributes(attribute::PIN))
+        let pins: Box<[PeerId]> = (document.attributes(attribute::PIN))
             .filter(|(_, value)| !value.is_empty())
             .filter_map(|(name, _)| name.strip_prefix(attribute::PIN)?.parse().ok())
             .collect();
         let tenures = read_tenures(document);
-        let moved = (self.replicas, &self.access, &self.pins, &self.tenures) != (replicas, &access, &pins, &tenures);
+        let mut filing = Filing::of(document);
+        filing.heed(&self.filing);
+        let moved = (self.replicas, &self.access, &self.pins, &self.tenures) != (replicas, &access, &pins, &tenures)
+            || self.filing != filing;
+        self.filing = filing;
         (self.replicas, self.access, self.pins, self.tenures) = (replicas, access, pins, tenures);
         moved
     }
@@ -208,6 +231,7 @@ impl Summary {
 
     /// For a summary that has been made anew, to replace `old`.
     pub(crate) fn succeed(&mut self, old: &Self, now_ms: u64) {
+        self.filing.heed(&old.filing);
         if !old.learnt().is_empty() {
             self.earlier.get_or_insert_default().learnt = old.learnt().to_vec();
         }
@@ -248,7 +272,7 @@ impl Summary {
     }
 
     /// What `changed_ms` was without the runs and reverts that are dated after this time.
-    pub(crate) fn changed_as_of(&self, as_of_ms: u64) -> u64 {
+    pub fn changed_as_of(&self, as_of_ms: u64) -> u64 {
         if self.changed_ms <= as_of_ms {
             return self.changed_ms;
         }

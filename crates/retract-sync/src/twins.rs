@@ -13,10 +13,12 @@ use crate::{DocId, NewDocument, Node};
 impl DocId {
     /// The document with this content, among those of the key that `self` [stands for](Self::for_key).
     pub fn with_content(self, content: &NewDocument, kind: AuthorKind) -> Self {
-        let NewDocument { title, text, replicas, access, .. } = content;
+        let NewDocument { title, text, replicas, access, matter, .. } = content;
         let mut hasher = blake3::Hasher::new_derive_key("retract document for content");
         hasher.update(&self.0).update(&[*replicas]);
-        for part in [title, text].into_iter().chain(access) {
+        // No name of an author has a line end.
+        let matter = matter.map(|matter| format!("\n{matter}"));
+        for part in [title, text].into_iter().chain(access).chain(&matter) {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
         }
         // The first change names it. A person's ID is the one that earlier releases gave to all.

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::{Node, Time};
 
 /// The longest that a client of a sick machine should wait. A commit, a timer or a round trip that is later is slow.
-const SLOW_MS: u64 = 50;
+pub(crate) const SLOW_MS: u64 = 50;
 /// A second is bad if at least one sample in so many is slow.
 const SLOW_ONE_IN: u32 = 20;
 /// So many of the last four seconds have to be bad. One pause, of any length, spoils at most two.
 const BAD_SECONDS: u32 = 3;
+const STALL_SECONDS: usize = 8;
 
 /// Each can look like those below it, so only the first that holds is named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,25 @@ impl Gauge {
     }
 }
 
+/// The longest stall in each of the last few seconds.
+#[derive(Default)]
+struct Stalls([(u64, u64); STALL_SECONDS]);
+
+impl Stalls {
+    fn note(&mut self, now_ms: u64, late_ms: u64) {
+        let second = now_ms / 1_000;
+        let slot = &mut self.0[second as usize % STALL_SECONDS];
+        *slot = (second, if slot.0 == second { slot.1.max(late_ms) } else { late_ms });
+    }
+
+    /// Those of so many seconds, up to the present one, the longest last.
+    fn of_last(&self, seconds: u64, now_ms: u64) -> [u64; STALL_SECONDS] {
+        let mut all = self.0.map(|(second, ms)| if now_ms / 1_000 - second < seconds { ms } else { 0 });
+        all.sort_unstable();
+        all
+    }
+}
+
 /// One link's round trips, against its quickest.
 #[derive(Default)]
 pub(crate) struct RoundTrips {
@@ -66,11 +86,16 @@ impl RoundTrips {
         let least_ms = *self.least_ms.insert(self.least_ms.map_or(took_ms, |least_ms| least_ms.min(took_ms)));
         self.gauge.note(now_ms, took_ms - least_ms);
     }
+
+    pub fn excess_ms(&self, took_ms: u64) -> u64 {
+        self.least_ms.map_or(0, |least_ms| took_ms.saturating_sub(least_ms))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Vitals {
     timers: Gauge,
+    stalls: Stalls,
     commits: Gauge,
     /// The append that is being timed, and since when.
     commit: Option<(u64, u64)>,
@@ -91,6 +116,18 @@ impl Node {
     pub fn note_timer(&mut self, now: Time, late_ms: u64) {
         self.enter(now);
         self.vitals.timers.note(self.now.steady_ms, late_ms);
+        self.vitals.stalls.note(self.now.steady_ms, late_ms);
+    }
+
+    /// How late the event loop has lately been, again and again. 0 if no client would notice.
+    pub fn late_ms(&self) -> u32 {
+        // One pause says nothing about the next.
+        let [.., late_ms, _] = self.vitals.stalls.of_last(STALL_SECONDS as u64, self.now.steady_ms);
+        if late_ms < SLOW_MS / 2 { 0 } else { late_ms.try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub(crate) fn latest_stall_ms(&self) -> u64 {
+        self.vitals.stalls.of_last(2, self.now.steady_ms)[STALL_SECONDS - 1]
     }
 
     pub(crate) fn is_busy(&self) -> bool {

@@ -15,7 +15,7 @@ use crate::knowledge::{Lack, Notices, Readers, Unmet};
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Saved, Seal};
 use crate::survey::{Offer, Wanted};
-use crate::{Channel, ClusterId, DocId, Doubt, Level, Life, Member, Names, PeerId, Query, Status};
+use crate::{Channel, ClusterId, DocId, Doubt, Filing, Level, Life, Member, Names, PeerId, Query, Scope, Status};
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Stamp = u64;
@@ -101,6 +101,14 @@ pub(crate) enum Message<'a> {
     Shape(Shape),
     /// Comes before each `Beat` of a server that has any.
     Unmet(Unmet),
+    /// Comes before each `AskRoster` and `AskRevocations` of a server that has a register: the parts of its digest.
+    RegisterParts(Vec<u64>),
+    /// From level 2 on, a `Survey` for a list.
+    List {
+        id: u64,
+        wanted: Box<Wanted>,
+        scope: Box<Scope>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -189,11 +197,13 @@ pub(crate) enum DocMessage<'a> {
     },
     /// A step in agreeing on the change that a key stands for.
     Key(KeyName, Box<KeyMessage>),
-    /// Only release e710879b sends these two. Unanswered, it asks a whole quorum about each key.
+    /// Unused. These two keep the numbers of the kinds after them.
     AskAccord,
     Accord(List),
     /// Between servers, ahead of a long answer to a pull.
     Readers(Readers),
+    /// Likewise, and after `Refused`.
+    Filed(Filing),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

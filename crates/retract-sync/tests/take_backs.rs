@@ -131,8 +131,13 @@ impl Story {
         let selection = match deed {
             Revert | Undo(_) => Selection::Runs(vec![self.names[RUN]]),
             TakeBack(author) => {
-                let work =
-                    AuthorWork { author: author.to_string(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false };
+                let work = AuthorWork {
+                    author: author.to_string(),
+                    since_ms: 0,
+                    until_ms: u64::MAX,
+                    spares_accepted: false,
+                    task: None,
+                };
                 work.select(document).unwrap()
             }
         };

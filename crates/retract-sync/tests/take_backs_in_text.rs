@@ -68,8 +68,9 @@ impl Story {
     /// It must do what its preview showed, and its undo and redo must be exact.
     fn take_back(&mut self, at: usize, author: &str) -> Option<RunId> {
         let (by, document) = ([(); 3].map(|()| self.sign("boss")), &mut self.peers[at]);
-        let selection = AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false }
-            .select(document)?;
+        let selection =
+            AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false, task: None }
+                .select(document)?;
         let (before, preview) = (document.text(), document.preview(&selection).unwrap());
         assert_eq!(document.text(), before);
         let take_back = document.revert(&selection, &by[0], None).unwrap().id.run;

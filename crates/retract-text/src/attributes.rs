@@ -70,6 +70,11 @@ impl Document {
         Some(self.history.id(self.opening_of(run)?).into())
     }
 
+    /// Whether a run's first change was among the first so many operations that this replica got.
+    pub fn began_within(&self, run: RunId, operations: u64) -> bool {
+        self.opening_of(run).is_some_and(|last| u64::from(last) < operations)
+    }
+
     fn opening_of(&self, run: RunId) -> Option<Lv> {
         let history = &self.history;
         Some(history.graph.change_of(history.lv(history.opening(history.find_run(run).ok()?))).end - 1)

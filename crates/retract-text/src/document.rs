@@ -1,6 +1,6 @@
 //! One replica of one document, and the plain ways to read it.
 
-use std::ops::{Bound, Range};
+use std::ops::Range;
 
 use crate::checkout::{Checkout, View, Watch};
 use crate::history::{Cuts, History, add_cut};
@@ -11,14 +11,26 @@ use crate::{ChangeId, Error, Hunk, Patches, RunId, Size, Version};
 /// One replica of one document: its history, and the text that all of that adds up to.
 ///
 /// Reads that look at another version take `&mut self`, because they step the text back and then forward again.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Document {
     pub(crate) history: History,
     pub(crate) present: Checkout,
     pub(crate) pool: Pool,
     pub(crate) is_importing: bool,
+    pub(crate) may_relist: bool,
+    /// During [`Self::in_a_hurry`], until the planning begins.
+    pub(crate) is_hurried: bool,
     /// [`crate::Attached::reading`].
     pub(crate) file_reading: std::sync::Arc<std::sync::OnceLock<Vec<u8>>>,
+}
+
+impl Clone for Document {
+    fn clone(&self) -> Self {
+        let mut history = self.history.clone();
+        history.shelves = self.history.shelves.lend(history.graph.len);
+        let (present, pool, file_reading) = (self.present.clone(), self.pool.clone(), self.file_reading.clone());
+        Self { history, present, pool, file_reading, ..*self }
+    }
 }
 
 impl Document {
@@ -29,6 +41,19 @@ impl Document {
     /// An empty one, in which to draft a first change and all that comes in with it.
     pub fn for_import() -> Self {
         Self { is_importing: true, ..Self::default() }
+    }
+
+    /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 cannot read those.
+    pub fn allow_relisting(&mut self, is_allowed: bool) {
+        self.may_relist = is_allowed;
+    }
+
+    /// Whether a run's moves do that, or else those of a new one.
+    pub fn relists(&self, run: Option<crate::RunId>) -> bool {
+        match run.and_then(|run| self.history.find_run(run).ok()) {
+            Some(run) => self.history.run(run).opening.relists,
+            None => self.may_relist && self.history.attachment().is_some(),
+        }
     }
 
     /// Whether the first change has arrived. A run's opening has no parents, so it can arrive earlier.
@@ -165,10 +190,7 @@ impl Document {
 
     /// The attributes whose names start with `prefix`, in name order.
     pub fn attributes<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let from_prefix = self.history.latest_attributes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        from_prefix
-            .take_while(move |(name, _)| name.starts_with(prefix))
-            .map(|(name, &(_, index))| (name.as_str(), &*self.history.attributes[index as usize].1))
+        self.history.names_under(prefix).map(|(name, index)| (name, &*self.history.attributes[index as usize].1))
     }
 
     /// Panics unless the text and every cache of it follow from the history. For tests: it replays everything.
@@ -185,6 +207,7 @@ impl Document {
         // Strokes take about as much as the tree, since each makes about one fragment.
         2 * self.present.memory_bytes()
             + self.pool.memory_bytes()
+            + history.shelves.memory_bytes()
             + 2 * history.chars
             + history.attachment().map_or(0, |[file, map]| file.len() + map.len())
             + history.graph.memory_bytes()

@@ -45,6 +45,10 @@ pub(crate) struct Draft<'a> {
     pub turned_past: Option<Slot>,
     /// New slots of a Word document, each with the one that they are to look like.
     pub models: Vec<(Slots, Slot)>,
+    /// The offset of the request's only splice, and how much that deletes, if it is known to need the rules.
+    pub not_plain: Option<(usize, usize)>,
+    /// If there are notes, the number of the first operation of each step so far.
+    step_starts: Vec<u32>,
 }
 
 impl<'a> Draft<'a> {
@@ -66,6 +70,8 @@ impl<'a> Draft<'a> {
             relied_on: Vec::new(),
             turned_past: None,
             models: Vec::new(),
+            not_plain: None,
+            step_starts: Vec::new(),
         }
     }
 
@@ -94,6 +100,13 @@ impl<'a> Draft<'a> {
 
     pub fn progress(&self) -> Progress {
         Progress { seq: self.path.seq, events: self.trail.len() }
+    }
+
+    /// So many of the request's steps are written, all that are new since `start`.
+    pub fn note_steps(&mut self, done: usize, start: Progress) {
+        if !self.history.planned_notes.is_empty() {
+            self.step_starts.resize(done, start.seq);
+        }
     }
 
     pub fn ops_since(&self, start: Progress) -> Ops {
@@ -137,6 +150,9 @@ impl<'a> Draft<'a> {
 
     /// Writes a splice if it is a key that needs no rule.
     pub fn write_if_plain(&mut self, splice: &Splice) -> bool {
+        if self.is_empty() && self.not_plain == Some((splice.at, splice.delete)) {
+            return false;
+        }
         let plain = plain_keystroke(self.view(), &self.path, !self.is_empty(), splice);
         plain.map(|operation| self.write(&operation)).is_some()
     }
@@ -178,6 +194,11 @@ impl<'a> Draft<'a> {
         if !self.models.is_empty() {
             let field = String::from_iter(self.models.iter().map(|&(new, model)| self.history.model_line(new, model)));
             (change, self.irregular) = (change.with_models(key, field.as_bytes()), true);
+        }
+        if !self.step_starts.is_empty() {
+            self.step_starts.push(self.path.seq);
+            let field = crate::notes::field_of(&self.history.planned_notes, &self.step_starts);
+            (change, self.irregular) = (change.with_notes(key, &field), true);
         }
         self.history.seal(start, parents, &change.id(), key, self.irregular.then(|| change.bytes()));
         change

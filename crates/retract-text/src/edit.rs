@@ -12,7 +12,7 @@ use crate::pool::Seat;
 use crate::receive::Resolved;
 use crate::resend::spells;
 use crate::streams::Stop;
-use crate::{Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
+use crate::{Change, Document, Edit, Error, Key, Patches, Splice, Step, Version, Written, rules};
 
 /// Where a change goes. While one is held, the checkout at `seat` shows `parents`.
 pub(crate) struct Footing {
@@ -52,10 +52,26 @@ impl Document {
         }
         let base = self.base(footing);
         let is_next = footing.path.prev.is_some_and(|prev| footing.parents[..] == [base.history.lv(prev)]);
-        match base.only_splice(edit).and_then(|splice| rules::plain_keystroke(base, &footing.path, is_next, &splice)) {
+        let splice = base.only_splice(edit).filter(|_| self.history.planned_notes.is_empty());
+        match splice.and_then(|splice| rules::plain_keystroke(base, &footing.path, is_next, &splice)) {
+            Some(operation) if self.keeps_way_back(footing) && !footing.path.forks() => {
+                Ok(self.write_drafted(footing, None, |mut draft| {
+                    draft.write(&operation);
+                    draft.seal(|_| edit.key)
+                }))
+            }
             Some(operation) => self.write_one(footing, &operation, edit.key, Ok(())),
-            None => Ok(self.write_by_the_rules(footing, edit)),
+            None => Ok(self.write_by_the_rules(footing, edit, splice)),
         }
+    }
+
+    /// Whether the writer will ask next for what has crossed their key. That is the way from a change that was drafted at
+    /// its base back to the present, so it need not be gone twice.
+    fn keeps_way_back(&self, footing: &Footing) -> bool {
+        const WORTH_KEEPING: u32 = if cfg!(test) { 1 } else { 3 };
+        footing.seat.is_none()
+            && self.history.operations_beyond(self.present.cuts()) >= WORTH_KEEPING
+            && self.pool.askers.contains(&footing.path.run)
     }
 
     /// Whether an edit can go ahead at its base. Gives its first copy if it is a retry.
@@ -74,7 +90,6 @@ impl Document {
             return Err(Error::RunReverted(edit.run));
         }
         let opening = &base.history.run(run).opening;
-        let is_format_1 = opening.format == 1;
         let has_our_rules = opening.has_present_rules();
         let allowed = if has_our_rules || self.is_importing { allowed } else { by_other_rules(allowed, edit.run) };
         // Only a change that forks its run can be here already.
@@ -82,11 +97,7 @@ impl Document {
         allowed.clone().or_else(|refusal| if may_be_held { Ok(()) } else { Err(refusal) })?;
         base.check_steps(edit.steps, edit.unit)?;
         let goes_on = stopped_at.is_some_and(|stop| stop.refuses(base, edit));
-        let first = match (may_be_held, is_format_1) {
-            (false, _) => None,
-            (true, false) => footing.first_copy(base, edit)?,
-            (true, true) => self.first_copy_by_text(footing, edit)?,
-        };
+        let first = if may_be_held { footing.first_copy(base, edit)? } else { None };
         match first {
             Some(first) => Ok(Some(first)),
             None if goes_on => Err(Error::RunReverted(edit.run)),
@@ -94,18 +105,22 @@ impl Document {
         }
     }
 
+    /// `not_plain` is the edit's only splice, if that is known to need them.
     #[inline(never)]
-    pub(crate) fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
+    pub(crate) fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit, not_plain: Option<Splice>) -> Written {
         let (first, base) = (Op { chain: footing.path.chain, seq: footing.path.seq }, self.base(footing));
         let splice = base.only_splice(edit).filter(|_| edit.key.is_none()).map(|splice| (splice, base.around(&splice)));
         let write = |mut draft: Draft| {
             let mut steps = edit.steps;
+            draft.not_plain = not_plain.map(|splice| (splice.at, splice.delete));
             while let [step, rest @ ..] = steps {
+                let start = draft.progress();
                 steps = rules::write_padded_move(&mut draft, steps, edit.unit).unwrap_or_else(|| {
                     let step = draft.view().in_scalars(*step, edit.unit);
                     rules::write(&mut draft, step, rest.is_empty());
                     rest
                 });
+                draft.note_steps(edit.steps.len() - steps.len(), start);
             }
             draft.seal(|view| {
                 let is_plain = splice.is_some_and(|(splice, around)| {
@@ -121,10 +136,11 @@ impl Document {
     pub(crate) fn write_drafted(
         &mut self,
         footing: &Footing,
-        splice: Option<crate::Splice>,
+        splice: Option<Splice>,
         write: impl FnOnce(Draft) -> Change,
     ) -> Written {
         let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
+        let mut keeps_way = self.keeps_way_back(footing);
         let checkout = self.pool.checkout(footing.seat, &mut self.present);
         let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
         let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
@@ -136,13 +152,20 @@ impl Document {
         }
         match footing.seat {
             Some(spare) => self.pool.note_draft(spare, &self.history),
-            None if self.present.has_guessed() => (self.present, at_present) = (Checkout::of(&self.history), false),
+            None if self.present.has_guessed() => {
+                (self.present, at_present, keeps_way) = (Checkout::of(&self.history), false, false);
+            }
             None => {}
         }
         if !at_present {
             // The patches must fit the present text, so step to it without this change and then add the change.
             patches.clear();
             self.present.catch_up(&self.history);
+            if keeps_way {
+                let mut crossed = Patches::new();
+                self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut crossed));
+                self.keep_way_from(change.id(), crossed);
+            }
             self.present.look_at(&self.history, smallvec![first], &mut Watch::Nothing);
             self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut patches));
         }
@@ -173,7 +196,7 @@ impl Document {
         const AROUND: usize = 100;
         const MANY_FRAGMENTS: usize = 2_000;
         let view = self.view();
-        let near = |splice: &crate::Splice| {
+        let near = |splice: &Splice| {
             let ends =
                 [splice.at.saturating_sub(AROUND), splice.at.saturating_add(splice.delete).saturating_add(AROUND)];
             let [start, end] = ends.map(|at| at.min(view.size().chars as usize) as u32);

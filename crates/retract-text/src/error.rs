@@ -34,4 +34,7 @@ pub enum Error {
     BadSelection(&'static str),
     #[error("{0}")]
     TooLarge(&'static str),
+    /// See [`crate::Patience`].
+    #[error("this was given up, since it took long")]
+    Lengthy,
 }

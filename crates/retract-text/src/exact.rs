@@ -21,7 +21,26 @@ impl Document {
     /// The way from the text at a version to the present one. A character that shows in both is in no splice.
     /// Costs in proportion to the changes since.
     pub fn patches_since(&mut self, version: &Version) -> Result<Patches, Error> {
-        Ok(self.patches_beyond(self.cuts_at(version)?))
+        if let [head] = version.heads() {
+            self.pool.askers.extend(self.history.find_run(head.run));
+        }
+        match self.knows_way_from(version).then(|| self.pool.crossed.take()).flatten() {
+            Some((.., patches)) => Ok(patches),
+            None => Ok(self.patches_beyond(self.cuts_at(version)?)),
+        }
+    }
+
+    /// Keeps the patches from the newest change to the present. Whoever left the last ones unasked for is behind with
+    /// their keys, and is better served by a spare.
+    pub(crate) fn keep_way_from(&mut self, change: ChangeId, patches: Patches) {
+        let unasked = self.pool.crossed.replace((change, self.history.graph.len, patches));
+        unasked.and_then(|(id, ..)| self.history.find_run(id.run).ok()).inspect(|run| _ = self.pool.askers.remove(run));
+    }
+
+    /// Whether a version is that of the newest change, whose writing has left the patches since.
+    pub(crate) fn knows_way_from(&self, version: &Version) -> bool {
+        let crossed = self.pool.crossed.as_ref();
+        crossed.is_some_and(|(id, len, _)| *len == self.history.graph.len && version.heads() == [id.head()])
     }
 
     pub(crate) fn patches_beyond(&mut self, cuts: Cuts) -> Patches {

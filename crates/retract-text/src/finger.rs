@@ -13,20 +13,37 @@ impl Clone for Finger {
 }
 
 impl Finger {
+    #[inline(always)]
+    pub fn get(&self) -> usize {
+        self.0.load(Ordering::Relaxed) as usize
+    }
+
+    #[inline(always)]
+    pub fn set(&self, index: usize) -> usize {
+        self.0.store(index as u32, Ordering::Relaxed);
+        index
+    }
+
     /// As [`slice::partition_point`].
     #[inline(always)]
     pub fn partition_point<T>(&self, items: &[T], passed: impl Fn(&T) -> bool) -> usize {
+        let last = self.get().min(items.len());
+        if items.get(last).is_none_or(|it| !passed(it)) && items[..last].last().is_none_or(&passed) {
+            return last;
+        }
+        self.set(Self::search(items, last, passed))
+    }
+
+    #[inline(never)]
+    fn search<T>(items: &[T], last: usize, passed: impl Fn(&T) -> bool) -> usize {
         const NEAR: usize = 4;
-        let last = (self.0.load(Ordering::Relaxed) as usize).min(items.len());
-        let found = if items.get(last).is_some_and(&passed) {
+        if items.get(last).is_some_and(&passed) {
             let near = items[last + 1..].iter().take(NEAR).position(|item| !passed(item));
             near.map_or_else(|| items.partition_point(&passed), |steps| last + 1 + steps)
         } else {
             let near = items[..last].iter().rev().take(NEAR).position(&passed);
             near.map_or_else(|| items[..last].partition_point(&passed), |steps| last - steps)
-        };
-        self.0.store(found as u32, Ordering::Relaxed);
-        found
+        }
     }
 }
 

@@ -55,7 +55,7 @@ impl History {
     /// The edit that an operation belongs to, if it is a claim of [`Document::adopt_claims`].
     pub(crate) fn edit_of_adopted(&self, op: Op) -> Option<Op> {
         let &Effect::Op(Link::Needs, edit) = self.effects(op).last()? else { return None };
-        let first = Op { seq: self.whole_edits(op.into()).start, ..op };
+        let first = self.edit_of(op);
         (self.is_aside(first) && self.chain(edit.chain).run == self.chain(op.chain).run).then_some(edit)
     }
 

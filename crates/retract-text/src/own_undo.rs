@@ -20,13 +20,15 @@ impl Document {
     pub fn undo_own(&mut self, undo: &OwnUndo) -> Result<Written, Error> {
         self.once(undo.key, |document| {
             let run = document.find_edit_run(undo.run)?;
-            let mut allowed = document.takes_edits(run);
+            let allowed = document.takes_edits(run);
             let target = Target { own: true, ..document.span_target(&undo.first, &undo.last)? };
             let opening = |run| &document.history.run(run).opening;
             if opening(target.run).signature.author != opening(run).signature.author {
                 return Err(Error::BadSelection("only one's own edits can be undone this way"));
             }
-            let is_format_1 = opening(run).format == 1;
+            if opening(run).format == 1 {
+                crate::edit::by_other_rules(allowed.clone(), undo.run)?;
+            }
             let footing = document.footing(run, undo.base)?;
             if target.edits.iter().any(|ops| ops.end > document.base(&footing).cut(ops.chain)) {
                 document.look_at_present();
@@ -40,12 +42,8 @@ impl Document {
                 let level = base.level(target);
                 Effect::Level { target, level: if taken_back { level | 1 } else { level.next_multiple_of(2) } }
             };
-            // In a run of format 1 this builds what its release did, only to recognise a retry.
-            let mut operation =
-                Operation::with((is_format_1 || base.level(target) % 2 == 1).then(|| set(target, !undo.redo)));
-            if is_format_1 {
-                allowed = crate::edit::by_other_rules(allowed, undo.run);
-            } else if undo.redo {
+            let mut operation = Operation::with((base.level(target) % 2 == 1).then(|| set(target, !undo.redo)));
+            if undo.redo {
                 operation.effects.extend(withdrawals(base, target).into_iter().map(|op| Effect::Op(Link::Release, op)));
             } else {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
@@ -57,7 +55,8 @@ impl Document {
         })
     }
 
-    /// As [`Self::try_planning`], for a Ctrl-Z or a redo. It is tried at the present, whatever its base will be.
+    /// Plans a Ctrl-Z or a redo and writes nothing, so that [`crate::Patience`] can tell how long that takes. It is tried at
+    /// the present, whatever its base will be.
     pub fn try_undoing_own(&mut self, first: &ChangeId, last: &ChangeId, redo: bool) -> Result<(), Error> {
         let target = Target { own: true, ..self.span_target(first, last)? };
         let target = self.history.intern(target);
@@ -74,7 +73,7 @@ impl Document {
         Ok(())
     }
 
-    /// The repairs that a Ctrl-Z or a redo of a target needs at its base, or else at the present. One that sets a level, as for format 1, has none.
+    /// The repairs that a Ctrl-Z or a redo of a target needs at its base, or else at the present. One that sets a level has none.
     fn repairs_of_own_undo(
         &mut self,
         footing: Option<&Footing>,

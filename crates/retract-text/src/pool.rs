@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkout::{Checkout, View, Watch};
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Outlook, Way};
 use crate::local::{Lv, Op, Ops, RunIx};
-use crate::{ChangeId, Document, Error, Version};
+use crate::{ChangeId, Document, Error, Patches, Version};
 
 /// Steps that revise no more leaves than this cost less than keeping a copy up to date.
 const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
@@ -27,6 +27,8 @@ const PATIENCE: u32 = if cfg!(test) { 128 } else { 20_000 };
 const NEAR: u32 = if cfg!(test) { 2 } else { 8 };
 /// Stepping over fewer operations than this takes a millisecond or two.
 const FAR: u32 = if cfg!(test) { 50 } else { 30_000 };
+/// A key that so many operations have crossed is late for another reason than the way to its editor and back.
+const CROSSED: u32 = if cfg!(test) { 40 } else { 5_000 };
 /// About how many operations are copied, or passed on the way back from the present, in the time of one step or of one
 /// look at a parent.
 const COPIED_PER_STEP: u32 = 20;
@@ -61,6 +63,10 @@ pub(crate) struct Pool {
     identity: Arc<()>,
     /// What the writers that lag had seen at their last edits.
     pub outlooks: FxHashMap<RunIx, Box<Outlook>>,
+    /// The runs whose editors ask what has crossed each key. The present has to go to their bases for that anyway.
+    pub askers: FxHashSet<RunIx>,
+    /// What such an edit found on its way back to the present, for as long as it is the newest change.
+    pub crossed: Option<(ChangeId, Lv, Patches)>,
     /// For authors of much of a long history, the totals at which to count their share again.
     pub quotas: FxHashMap<String, crate::quota::Usage>,
 }
@@ -197,6 +203,13 @@ impl Document {
         if heads == &self.history.graph.heads[..] {
             return None;
         }
+        if run.is_some_and(|run| self.pool.askers.contains(&run))
+            && let Some(cuts) = self.history.cuts_within(heads, CROSSED as usize)
+            && self.history.operations_beyond(&cuts) + self.history.weight_beyond(&cuts) <= CROSSED
+        {
+            self.present.shift(&self.history, &cuts, &mut Watch::Nothing);
+            return None;
+        }
         let (mut seat, way) = self.pool.nearest(&self.history, heads, run);
         let cost = 2 * self.present.memory_bytes() / BYTES_PER_LEAF;
         if way.len() > NEAR && *self.debt(seat) > cost && self.pool.has_room(&self.present, 1) {
@@ -264,7 +277,7 @@ impl Document {
     pub fn is_far_back(&self, version: &Version) -> bool {
         let is_far =
             |cuts: Cuts| self.is_too_many(self.history.operations_beyond(&cuts) + self.history.weight_beyond(&cuts));
-        self.history.graph.len > FAR && self.cuts_at(version).is_ok_and(is_far)
+        self.history.graph.len > FAR && !self.knows_way_from(version) && self.cuts_at(version).is_ok_and(is_far)
     }
 
     /// The same for finding out what a change did, if it takes back or brings back others.

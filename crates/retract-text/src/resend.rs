@@ -12,7 +12,7 @@ use crate::edit::Footing;
 use crate::history::History;
 use crate::history::strokes::NO_SLOT;
 use crate::local::{Effect, Op, Slot};
-use crate::{ChangeId, Document, Edit, Error, Hash, Key, Splice, Step, Unit};
+use crate::{ChangeId, Edit, Error, Hash, Key, Splice, Step, Unit};
 
 impl Footing {
     /// Stands for a key where the writer gave none.
@@ -145,33 +145,5 @@ impl View<'_> {
         let (gap, none) = (left.map_or_else(|| self.start(), |left| Some(self.point_after(left))), OpSet::EMPTY);
         let hidden = gap.into_iter().flat_map(|gap| self.stretches(gap, true, &none)).take_while(|one| !one.visible);
         hidden.map(|one| one.slots.first()..=one.slots.last()).chain([only(left.unwrap_or(NO_SLOT))]).collect()
-    }
-}
-
-impl Document {
-    /// The same in a run of format 1, whose changes say nothing of their requests: one that led to the same text.
-    #[cold]
-    pub(crate) fn first_copy_by_text(&mut self, footing: &Footing, edit: &Edit) -> Result<Option<ChangeId>, Error> {
-        let history = &self.history;
-        let rivals =
-            footing.rivals(history, Slot { chain: 0, n: 0 }..=NO_SLOT).filter(|&op| footing.is_footing_of(history, op));
-        let rivals: Vec<ChangeId> = rivals.map(|op| history.id(history.lv(op))).collect();
-        let units = |text: &str| -> Vec<u32> {
-            match edit.unit {
-                Unit::Scalar => text.chars().map(u32::from).collect(),
-                Unit::Utf16 => text.encode_utf16().map(u32::from).collect(),
-            }
-        };
-        let mut wanted = units(&self.base(footing).text());
-        for Splice { at, delete, insert } in edit.steps.iter().filter_map(Step::splice) {
-            wanted.splice(*at..at + delete, units(insert));
-        }
-        self.look_at_present();
-        for id in rivals {
-            if units(&self.text_at(&id.into())?) == wanted {
-                return Ok(Some(id));
-            }
-        }
-        Ok(None)
     }
 }

@@ -8,6 +8,7 @@ use crate::history::Level;
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::review::Decision;
+use crate::review::meter::affords;
 use crate::runs::is_edit;
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
@@ -39,26 +40,19 @@ impl Document {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        self.once(key, |document| match document.plan_revert(selection, choices, Some(signature))? {
+        let cancelled = |it: &mut Self| it.cancelled_and_found(selection)[0].iter().map(|&(step, _)| step).collect();
+        let plan = |it: &mut Self| it.plan_revert(selection, choices, signature);
+        self.once(key, |document| match document.planning(cancelled, plan)? {
             Planned::Revert(operations) => document.open(Role::Revert, signature, &operations, key),
             Planned::Settlement(decisions) => document.settle_anew(decisions, signature, key),
         })
-    }
-
-    /// Works out a revert's repairs and choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
-    pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
-        let [cancelled, _] = self.cancelled_and_found(selection);
-        if self.affords_supposing(cancelled.iter().map(|&(step, _)| step)) {
-            self.plan_revert(selection, choices, None)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn plan_revert(
         &mut self,
         selection: &Selection,
         choices: &Choices,
-        by: Option<&Signature>,
+        by: &Signature,
     ) -> Result<Planned, Error> {
         let (mut targets, [mut cancelled, mut found]) = (self.select(selection)?, self.cancelled_and_found(selection));
         cancelled.extend(self.copies_outdated_by(&cancelled));
@@ -92,19 +86,26 @@ impl Document {
         (selection, targets): (&Selection, Vec<Target>),
         [cancelled, found]: [&[Level]; 2],
         choices: &Choices,
-        by: Option<&Signature>,
+        by: &Signature,
     ) -> Result<Planned, Error> {
         let lifted = self.lifted_by(selection, &targets);
-        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&lifted));
-        let decisions = self.decisions(&targets, (choices, by), &mut repairs)?;
+        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&lifted), &[]);
+        let decisions = self.decisions(&targets, (choices, Some(by)), &mut repairs)?;
         let is_of_author = matches!(selection, Selection::Author(_) | Selection::Unaccepted(_));
         let raises = is_of_author || targets.iter().any(|target| self.view().is_raised(target));
         if !raises && !decisions.iter().all(Decision::only_keeps) {
             return Ok(Planned::Settlement(decisions));
         }
-        let Some(by) = by else { return Ok(Planned::Revert(Vec::new())) };
         let links = decisions.iter().flat_map(|decision| &decision.links);
         let kept: Vec<Ops> = links.filter(|it| it.0 == Link::Spares).flat_map(|it| it.1.edits.clone()).collect();
+        if !kept.is_empty() && targets.iter().all(|target| self.view().is_raised(target)) {
+            // What is kept meets other neighbours than it had, and than the default would leave.
+            repairs = self.repairs_for(&targets, &self.odd_ones(&lifted), &Ops::normalize(kept.iter().copied()));
+            if !repairs.is_empty() {
+                self.decisions(&targets, (choices, Some(by)), &mut repairs)?;
+            }
+        }
+        affords(0).then_some(()).ok_or(Error::Lengthy)?;
         let (mut levels, mut further, mut found_in_part) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             if is_of_author && self.held_parts(target.run).next().is_some() {
@@ -126,7 +127,9 @@ impl Document {
         first.effects.extend(choices.clause.iter().flat_map(|clause| self.noting_clause(clause).effects));
         let second = (!found.is_empty()).then(|| Operation::raising(found));
         let decisions = decisions.into_iter().map(|decision| decision.intern(&mut self.history));
-        Ok(Planned::Revert([first].into_iter().chain(second).chain(decisions).chain(further).chain(repairs).collect()))
+        let mut operations = [first].into_iter().chain(second).chain(decisions).chain(further).chain(repairs).collect();
+        self.try_choices(&mut operations, by)?;
+        Ok(Planned::Revert(operations))
     }
 
     /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
@@ -166,13 +169,13 @@ impl Document {
             .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target, &[]).is_empty());
         let cancels = !self.cancelled_and_found(selection)[0].is_empty();
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
-        let repairs = self.repairs_for(&targets, &lifted);
+        let repairs = self.foresee_repairs(&targets, &lifted);
         let contested = self.with_acceptors(self.view().contested(&targets, &repairs));
         let is_plain =
             self.decisions(&targets, (choices, Some(reviewer)), &mut Vec::new())?.is_empty() && repairs.is_empty();
         let (report, hunks) = if is_plain && !has_choices && !cancels {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
-            let report = self.view().supposed_report(&targets);
+            let report = self.view().supposed_report(&targets, lifted.is_empty());
             (
                 report,
                 self.present.hunks_undone_by(|present, watch| present.suppose(&self.history, &lifted, &targets, watch)),
@@ -212,7 +215,7 @@ impl Document {
     }
 
     /// A revert's change, and the version that it and those of `others` before it were made on.
-    fn step_of(&self, revert: RunId, others: &[RunId]) -> Result<(Lv, Lvs), Error> {
+    pub(crate) fn step_of(&self, revert: RunId, others: &[RunId]) -> Result<(Lv, Lvs), Error> {
         let history = &self.history;
         let change = history.graph.change_of(history.lv(history.opening(self.view().find_revert(revert)?))).end - 1;
         let mut parents = history.graph.parents(change);

@@ -11,6 +11,9 @@ use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots};
 use crate::receive::Resolved;
 use crate::{Change, ChangeId, Document, Error, Key, Patches, RunId, RunInfo, Signature, Written};
 
+/// The attribute of a run that names what it shares with others, such as one rule of a playbook.
+pub const TASK: &str = "task";
+
 impl Written {
     pub(crate) fn retry(id: ChangeId) -> Self {
         Self { id, change: None, patches: Patches::new() }
@@ -58,7 +61,20 @@ impl Document {
 
     /// The run is `written.id.run`. Any `base`, also one older than the run, serves its first edit.
     pub fn open_run(&mut self, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.once(key, |document| document.open(Role::Edits, signature, &[Operation::default()], key))
+        self.open_run_for(None, signature, key)
+    }
+
+    /// The same for a [task](TASK).
+    pub fn open_run_for(
+        &mut self,
+        task: Option<&str>,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        self.once(key, |document| {
+            let operation = document.attribute_writes(task.map(|task| (TASK, task)).as_slice());
+            document.open(Role::Edits, signature, &[operation], key)
+        })
     }
 
     /// Named values beside the text. The write with the highest Lamport time wins.
@@ -104,7 +120,8 @@ impl Document {
             return Err(Error::Malformed("no other replica would take this change"));
         }
         let history = &self.history;
-        let opening = Box::new(Opening::new(role, signature).with_import(self.is_importing));
+        let relists = role != Role::Attributes && self.relists(None);
+        let opening = Box::new(Opening { relists, ..Opening::new(role, signature).with_import(self.is_importing) });
         let is_old = !role.edits_text() && parents != history.graph.heads;
         // They only tell the forks of a run apart.
         let cuts = if is_old && history.chains.len() > history.runs.len() {

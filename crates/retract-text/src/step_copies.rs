@@ -174,7 +174,7 @@ impl Document {
     /// Writes that, as one more copy.
     pub fn retake(&mut self, Retake { selection, choices, by, key }: Retake) -> Option<Written> {
         // A choice may have become too large, or its passage accepted.
-        let plan = |choices: &Choices| self.plan_revert(&selection, choices, Some(&by)).ok();
+        let plan = |choices: &Choices| self.plan_revert(&selection, choices, &by).ok();
         let Planned::Revert(mut operations) = [choices, Choices::default()].iter().find_map(plan)? else { return None };
         // Ending the cancelled copy's choices would end its own, since those of copies count as one.
         let copies = Vec::from_iter(self.history.carriers(key).map(|change| self.history.graph.op(change).chain));

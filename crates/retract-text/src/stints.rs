@@ -80,8 +80,7 @@ impl History {
     }
 
     fn has_attribute_under(&self, prefix: &str) -> bool {
-        let from = (std::ops::Bound::Included(prefix), std::ops::Bound::Unbounded);
-        self.latest_attributes.range::<str, _>(from).next().is_some_and(|(name, _)| name.starts_with(prefix))
+        self.names_under(prefix).next().is_some()
     }
 
     /// The mark for a change of attributes that has outlasted its access, if it gets one. A title's goes with that title.

@@ -10,9 +10,6 @@ use crate::review::without;
 use crate::versions::Between;
 use crate::{AnchorRange, Document, Error, Passage, RunId, Version};
 
-/// Moves under earlier rules keep their meaning: a paragraph counts on in its old list.
-const RELISTING_RULES: u32 = 6;
-
 /// How characters are related to one that came from a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kinship {
@@ -289,7 +286,7 @@ impl View<'_> {
         for one in self.applied_moves() {
             let (at, len) = self.ends_of(&one).0;
             traced.moved.push(shifted(at.chars)..shifted((at + len).chars));
-            if history.run(history.chain(one.op.chain).run).opening.rules >= RELISTING_RULES {
+            if history.run(history.chain(one.op.chain).run).opening.relists {
                 traced.relisting.extend(traced.moved.last().cloned());
             }
         }

@@ -75,18 +75,10 @@ impl Document {
         by: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        let repairs = self.repairs_undoing(revert, levels)?;
+        let turned = |_: &mut Self| levels.iter().map(|&(target, _)| target).collect();
+        let repairs = self.planning(turned, |it| it.repairs_undoing(revert, levels))?;
         let operations = Vec::from_iter([Operation::raising(levels)].into_iter().chain(repairs));
         self.open(Role::Undo(revert), by, &operations, key)
-    }
-
-    /// As [`Self::try_planning`], for an undo.
-    pub fn try_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<(), Error> {
-        let levels = self.levels_undoing(revert, others)?;
-        if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
-            self.repairs_undoing(revert, &levels)?;
-        }
-        Ok(())
     }
 
     /// Counts the steps of supposing that some targets stood otherwise, which cannot be given up halfway.

@@ -50,7 +50,7 @@ impl View<'_> {
             _ => &[],
         };
         let halves = Vec::from_iter(history.effects(ended).iter().flat_map(restated).copied().flat_map(each));
-        let own_edit = Op { seq: history.whole_edits(ended.into()).start, ..ended };
+        let own_edit = history.edit_of(ended);
         let edits = halves.iter().copied().filter(|&op| !history.is_aside(op));
         let edits = Vec::from_iter(edits.chain(Some(own_edit).filter(|&edit| edit != ended)));
         let mut all = Vec::from_iter(halves.iter().flat_map(|&op| self.withdrawing_by_marks(op, &halves)));

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use rayon::prelude::*;
 
+use crate::digest;
 use crate::{FaultKind, Ingredient, NewEngine, Story, Tally, Vocabulary, failures, tell, try_seed};
 
 /// With `--reverts`, stories are counted in batches, so that a total does not depend on the number of threads.
@@ -42,6 +43,9 @@ pub struct Count {
     /// Only these ingredients, or with no value none of them. The default is all.
     #[arg(long, num_args = 0.., value_delimiter = ',')]
     with: Option<Vec<Ingredient>>,
+    /// Gives each story a past: a dozen runs in its first line, of which most stand taken back.
+    #[arg(long)]
+    aged: bool,
     /// Prints this many failures of each kind, shrunk, the shortest first.
     #[arg(long, default_value_t = 0)]
     cases: usize,
@@ -51,6 +55,9 @@ pub struct Count {
     /// Prints every failing seed with its kind, to compare two engines seed by seed.
     #[arg(long)]
     list: bool,
+    /// Prints a digest of all changes and reports, to show that a faster engine does just the same.
+    #[arg(long)]
+    digest: bool,
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
 }
@@ -88,12 +95,15 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
         [] => Vocabulary::built_in(),
         all => Vocabulary::of(&all.join("\n")).context("these files have too few different words")?,
     };
-    let ingredients = options.with.as_deref().unwrap_or(Ingredient::all());
+    let mut ingredients = options.with.clone().unwrap_or_else(|| Ingredient::all().to_vec());
+    ingredients.extend(options.aged.then_some(Ingredient::Aged));
+    let ingredients = &ingredients;
     // A panic is a fault like any other, and `play` shows where it was.
     std::panic::set_hook(Box::new(|_| {}));
 
     rayon::ThreadPoolBuilder::new().num_threads(options.threads.into()).build_global()?;
 
+    options.digest.then(digest::start);
     let mut tally = Tally::of(engine, vocabulary, ingredients, options.seeds.iter().copied());
     let wants_more = |tally: &Tally| {
         options.stories.map_or(tally.counts.tangled < options.reverts, |stories| (tally.stories as u64) < stories)
@@ -121,5 +131,6 @@ fn count(engine: NewEngine, options: &Count) -> Result<bool> {
         seeds.iter().for_each(|seed| println!("seed {seed} {kind:?}"));
     }
     print!("{tally}");
+    digest::so_far().into_iter().for_each(|digest| println!("Digest: {digest:016x}"));
     Ok(tally.faults.is_empty())
 }

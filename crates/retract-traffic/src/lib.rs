@@ -5,6 +5,7 @@
 //! [`trial`] plays again. A [`Pen`] drafts in the same way on any text.
 
 mod command;
+mod digest;
 pub mod engine;
 mod generate;
 mod judge;

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use retract_prose::{Difference, Splice, Styles};
 use retract_text::{self as text, AuthorKind, Document, KeptKind, Selection, Signature, Step, Unit, Written};
 
+use crate::digest::noted;
 use crate::engine::{
     Action, ChangeNo, Choice, Edit, Engine, Kept, Passage, Peer, REPLICAS, Refusal, Request, Revert, Settlement,
 };
@@ -138,7 +139,7 @@ impl Engine for Product {
         let mut replica = std::mem::take(&mut self.replicas[peer]);
         let (before, written) = (replica.version(), self.write(Rc::make_mut(&mut replica), request));
         self.replicas[peer] = replica;
-        self.made.push(Rc::new(written?));
+        self.made.push(Rc::new(noted(written)?));
         match request {
             Request::Edit { edit, .. } if self.replicas[peer].has_outgrown() => self.follow_up(peer, edit, &before),
             _ => Ok(()),
@@ -154,7 +155,7 @@ impl Engine for Product {
     fn reconcile(&mut self, peers: Range<Peer>) -> Result<(), Refusal> {
         let mut changes = Vec::new();
         for peer in peers.clone() {
-            while let Some(written) = Rc::make_mut(&mut self.replicas[peer]).reconcile() {
+            while let Some(written) = noted(Rc::make_mut(&mut self.replicas[peer]).reconcile()) {
                 move_caret(&mut self.carets[peer], &written.patches);
                 changes.extend(written.change);
             }
@@ -190,7 +191,7 @@ impl Engine for Product {
     }
 
     fn passages(&self, peer: Peer, run: ChangeNo) -> Result<Vec<Passage>, Refusal> {
-        let all = self.replicas[peer].passages(self.made[run].id.run).map_err(refused)?;
+        let all = noted(self.replicas[peer].passages(self.made[run].id.run)).map_err(refused)?;
         Ok(all.into_iter().map(|it| Passage { id: it.id, original: it.original, written: it.written }).collect())
     }
 
@@ -208,13 +209,13 @@ impl Engine for Product {
     }
 
     fn merged(&self, peer: Peer) -> Vec<Range<usize>> {
-        let merged = self.replicas[peer].places().check.into_iter().filter(|it| it.why == text::Why::Merged);
+        let merged = noted(self.replicas[peer].places()).check.into_iter().filter(|it| it.why == text::Why::Merged);
         merged.map(|it| it.at.chars as usize..(it.at + it.len).chars as usize).collect()
     }
 
     fn preview(&self, peer: Peer, revert: &Revert) -> Result<Option<String>, Refusal> {
         let ((selection, choices), mut replica) = (self.selection(revert), Document::clone(&self.replicas[peer]));
-        if replica.preview(&selection).map_err(refused)?.contested.is_empty() {
+        if noted(replica.preview(&selection)).map_err(refused)?.contested.is_empty() {
             return Ok(None);
         }
         let mut text = chars(&replica.text());
@@ -259,7 +260,7 @@ fn entries(report: text::Report) -> Vec<Kept> {
         let (at, shows) = (kept.at.chars as usize, matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded));
         Kept { range: at..at + if shows { kept.text.chars().count() } else { 0 }, text: kept.text }
     };
-    report.kept.into_iter().map(entry).collect()
+    noted(report).kept.into_iter().map(entry).collect()
 }
 
 fn write_edit(replica: &mut Document, run: text::RunId, edit: &Edit) -> Result<Written, text::Error> {

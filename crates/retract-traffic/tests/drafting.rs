@@ -12,7 +12,7 @@ type Open = [(FaultKind, &'static [u64])];
 
 const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[72])];
 const OPEN_IN_TURN: &Open = &[];
-const OPEN_IN_ALL: &Open = &[(OriginalMissing, &[27])];
+const OPEN_IN_ALL: &Open = &[];
 
 fn no_new_fault_with(ingredients: &[Ingredient], stories: u64, open: &Open) -> Counts {
     let vocabulary = Vocabulary::built_in();

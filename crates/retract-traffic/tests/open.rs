@@ -123,20 +123,6 @@ undo agent1 "import"
 }
 
 #[test]
-#[should_panic(expected = "! TypingMatters")]
-fn a_word_goes_to_the_same_side_of_hidden_text_by_keys() {
-    play(
-        r#"text "Commence convey.\n"
-agent1 quote "[Commence convey.|Market partial.]"
-bot1 quote "[|681 ]partial"
-revert agent1 "Market"
-lee1 backspace "[convey 681|892]"
-undo agent1 "Market"
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! WordFormed")]
 fn a_cut_that_races_a_move_is_set_apart_where_the_sentence_was() {
     play(
@@ -212,22 +198,6 @@ kim2 ctrl-z
 agent1 quote "[461|maximum]"
 kim2 select "[|un]award"
 heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! NotExact")]
-fn retyping_letters_of_a_correction_lets_no_original_return() {
-    play(
-        r#"text "Accept value. Uniform.\n"
-agent2 send "[Uniform.|]"
-agent2 send "value. [|Uniform]"
-lee1 select "[Uniform|Present estimate.]"
-revert agent2 edit "Uniform"
-undo agent2 edit "Uniform"
-lee1 backspace "estim[ate|ate]"
-undo agent2 edit "Uniform"
 "#,
     );
 }

@@ -20,6 +20,8 @@ enum Plant {
     ListsNoPlaces,
     /// Reports and places are both empty.
     TellsNothing,
+    /// Reports and places have all that stays away at the end of the text.
+    TellsAtTheEnd,
     /// The text has the second piece for the first, once the requests pass a test.
     After(fn(&[(Peer, Request)]) -> bool, &'static str, &'static str),
     MarksNothing,
@@ -33,6 +35,14 @@ struct Planted {
 }
 
 impl Planted {
+    fn placed(&self, peer: Peer, mut entries: Vec<Kept>) -> Vec<Kept> {
+        if matches!(self.plant, Plant::TellsAtTheEnd) {
+            let end = self.engine.text(peer).chars().count();
+            entries.iter_mut().filter(|it| it.range.is_empty()).for_each(|it| it.range = end..end);
+        }
+        entries
+    }
+
     fn chosen(&self, revert: &Revert) -> Revert {
         match self.plant {
             Plant::Chooses(asked, taken) if revert.choice == asked => Revert { choice: taken, ..revert.clone() },
@@ -91,7 +101,7 @@ impl Engine for Planted {
         if matches!(self.plant, Plant::ReportsNothing | Plant::TellsNothing) {
             Ok(Vec::new())
         } else {
-            self.engine.kept(peer, review)
+            self.engine.kept(peer, review).map(|all| self.placed(peer, all))
         }
     }
 
@@ -99,7 +109,7 @@ impl Engine for Planted {
         if matches!(self.plant, Plant::ListsNoPlaces | Plant::TellsNothing) {
             Some(Vec::new())
         } else {
-            self.engine.places(peer)
+            self.engine.places(peer).map(|all| self.placed(peer, all))
         }
     }
 
@@ -187,7 +197,11 @@ fn a_hidden_letter_an_untold_departure_and_an_unmarked_word_break_the_first_rule
     bites(STRANDS, Plant::Shows(" valid", ""), LetterHidden);
     let ending = r#"agent1 quote "[30|60]" / lee1 select "extra[|s]" / revert agent1"#;
     bites(ending, Plant::Shows("extras", "extra"), LetterHidden);
+    let twin = r#"agent1 quote "[30|60]" / lee1 select "extra[| after]" / revert agent1"#;
+    bites(twin, Plant::Shows("extra after", "extra"), LetterHidden);
+    bites(twin, Plant::Shows("days after", "days"), LetterHidden);
     bites(HOLDS, Plant::TellsNothing, Silent);
+    bites(HOLDS, Plant::TellsAtTheEnd, Silent);
     bites(r#"agent1 quote "[30|60]" / lee1 select "[60|45]" / revert agent1"#, Plant::TellsNothing, Silent);
     bites(r#"agent1 quote "[| 60] days" / lee1 select "60[|5]" / revert agent1"#, Plant::TellsNothing, Silent);
     bites(r#"split / lee1 select "extra[|s]" / kim1 select "[|non]extra" / heal"#, Plant::MarksNothing, Unmarked);

@@ -32,3 +32,11 @@ fn passing_stories_keep_every_rule_and_end_in_their_text() {
 fn open_stories_still_fail() {
     check("open", |_, story| failures(&Product::boxed, story).is_empty().then(|| "It passes now, so move it.".into()));
 }
+
+/// Their text is wrong, or once was. Whatever it is, each word in it that nobody wrote is marked.
+#[test]
+fn marked_stories_keep_the_four_rules() {
+    check("marked", |_, story| {
+        failures(&Product::boxed, story).iter().find(|it| it.fault.kind.is_breach()).map(ToString::to_string)
+    });
+}

@@ -62,3 +62,15 @@ revert kim1
 "#,
     );
 }
+
+#[test]
+fn an_original_that_a_parting_key_frees_is_set_apart_from_the_next_word() {
+    let story = r#"text "Address. Cover justify measure.\n"
+lee1 backspace "[justify|redeem]"
+kim2 splice "[redeem|estate]"
+lee2 backspace "Cove[r estate |r ]"
+meanwhile 1 revert kim2
+"#;
+    let told = retract_traffic::tell(&retract_traffic::Product::boxed, &story.parse().unwrap());
+    assert!(told.ends_with("= \"Address. Cover redeem measure.\\n\"\n"), "{told}");
+}

@@ -65,17 +65,12 @@ pub struct Namer {
     key: [u8; 32],
     /// In lower case. A field may also name one of Word's own styles in its writer's language.
     styles: rustc_hash::FxHashSet<String>,
-    keeps_styles: bool,
 }
 
 impl Namer {
     pub fn of(file: &[u8], styles: &[String]) -> Self {
         let styles = styles.iter().map(|it| it.to_lowercase()).collect();
-        Self { key: blake3::hash(file).into(), styles, keeps_styles: false }
-    }
-
-    pub fn keeping_styles(self, keeps_styles: bool) -> Self {
-        Self { keeps_styles, ..self }
+        Self { key: blake3::hash(file).into(), styles }
     }
 
     fn number(&self, own: &str) -> u64 {
@@ -86,7 +81,7 @@ impl Namer {
     /// For a style's name or ID. One that it has made stays as it is.
     pub fn style<'a>(&self, own: &'a str) -> Cow<'a, str> {
         let is_made = own.strip_prefix("Style").is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_digit()));
-        if self.keeps_styles || is_made || is_of_layout(own) {
+        if is_made || is_of_layout(own) {
             return own.into();
         }
         format!("Style{:010}", self.number(&crate::label(own)) % 10u64.pow(10)).into()

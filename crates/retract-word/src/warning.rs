@@ -6,6 +6,8 @@ pub enum WarningKind {
     StaleReference,
     BrokenReference,
     TypedReference,
+    /// A list begins with a number that almost, but not quite, goes on from the list above.
+    BrokenCount,
     StaleContents,
     AcceptedChanges,
     UnreadContent,

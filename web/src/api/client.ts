@@ -2,7 +2,7 @@
 
 import { Overloaded, Refused, RetractError, Unreachable } from "../../../clients/typescript/src/errors";
 import { type Line, type Query, Transport, Tries } from "../../../clients/typescript/src/transport";
-import type { Health } from "./types";
+import type { Health, RevertReply } from "./types";
 
 export { Refused as ApiError };
 
@@ -64,6 +64,9 @@ export function encodeQuery(query: Query): string {
   return new URLSearchParams(pairs.map(([name, value]) => [name, String(value)])).toString();
 }
 
+type Kept = { key: string; wasSent: boolean };
+type Send<Reply> = (keyed: object, tries: Tries) => Promise<Reply>;
+
 interface Hooks {
   peersChanged?(peers: string[]): void;
   /** The token is no longer accepted. */
@@ -74,13 +77,18 @@ export class Client {
   /** The peer that it began with. Sockets go back to that after its restart. */
   readonly home: string | undefined;
   private readonly transport: Transport;
-  /** Documents whose peer could reach no other replica, with that peer. */
-  private readonly stale = new Map<string, string>();
+  /** Documents whose peers could reach no other replica, with those peers. */
+  private readonly stale = new Map<string, string[]>();
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
-  private readonly inDoubt = new Map<string, { key: string; wasSent: boolean; tries: Tries }>();
+  private readonly inDoubt = new Map<string, Kept & { tries: Tries }>();
   private readonly closing = new AbortController();
   /** The live socket chooses a document's peer, and calls follow it. */
-  private readonly options = { acceptUnsaved: true, awaitCatchUp: true, signal: this.closing.signal };
+  private readonly options = {
+    acceptUnsaved: true,
+    awaitCatchUp: true,
+    signal: this.closing.signal,
+    fetch: (url: string, init: RequestInit) => fetch(this.withStale(url), init),
+  };
 
   constructor(
     readonly token: string,
@@ -114,8 +122,15 @@ export class Client {
 
   /** Says whether the first peer's own copy of a document will do, although that peer cannot catch up. */
   acceptStale(doc: string, accept: boolean): void {
-    if (accept) this.stale.set(doc, this.peers[0]!);
+    if (accept) this.stale.set(doc, [this.peers[0]!]);
     else this.stale.delete(doc);
+  }
+
+  /** This is decided for each attempt, since other calls reorder the peers meanwhile. */
+  private withStale(url: string): string {
+    const [, peer = "", doc = ""] = /^([^?]*)\/v1\/docs\/([^/?]+)/.exec(url) ?? [];
+    if (!this.stale.get(doc)?.includes(peer) || /[?&]stale=/.test(url)) return url;
+    return `${url}${url.includes("?") ? "&" : "?"}stale=true`;
   }
 
   get<Reply>(route: string, query: Query = {}): Promise<Reply> {
@@ -133,7 +148,27 @@ export class Client {
    * Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply.
    * `kept` is the key of a request that its caller stores, and says whether it has been sent before.
    */
-  async write<Reply>(route: string, body: object, kept?: { key: string; wasSent: boolean }): Promise<Reply> {
+  write<Reply>(route: string, body: object, kept?: Kept): Promise<Reply> {
+    return this.writeBy(route, body, (keyed, tries) => this.post<Reply>(route, keyed, tries), kept);
+  }
+
+  /** The same for a revert or an undo, which is answered once it is saved. Unless that reply is whole, `report` asks for the rest. */
+  async writeStep(route: string, body: object): Promise<{ reply: RevertReply; report?: () => Promise<RevertReply> }> {
+    let report: (() => Promise<RevertReply>) | undefined;
+    const reply = await this.writeBy(route, body, async (keyed, tries) => {
+      const post = (more = {}) => this.post<RevertReply>(route, { ...keyed, ...more }, tries);
+      const first = await post({ skip_report: true }).catch((error: unknown) => {
+        // A peer that is not upgraded yet refuses the field. Any other fault of the request comes up again.
+        if (codeOf(error) !== "bad_request") throw error;
+      });
+      // One that is unsaved has had its wait.
+      report = first ? () => post(first.saved ? {} : { wait_ms: 0 }) : undefined;
+      return first ?? post();
+    });
+    return { reply, report };
+  }
+
+  private async writeBy<Reply>(route: string, body: object, send: Send<Reply>, kept?: Kept): Promise<Reply> {
     const request = route + JSON.stringify(body);
     const { key, wasSent, tries } = this.inDoubt.get(request) ?? {
       ...(kept ?? { key: randomId(), wasSent: false }),
@@ -141,9 +176,9 @@ export class Client {
     };
     this.inDoubt.set(request, { key, wasSent, tries });
     try {
-      const first = await this.post<Reply>(route, { ...body, key }, tries);
+      const first = await send({ ...body, key }, tries);
       const mayMove = (first as { saved?: boolean }).saved === false && !tries.alone;
-      const reply = (mayMove && (await this.saveElsewhere<Reply>(route, { ...body, key }, tries))) || first;
+      const reply = (mayMove && (await this.saveElsewhere(() => send({ ...body, key }, tries)))) || first;
       // After another write, asking the same again is a new wish. A new document depends on nothing before it.
       for (const other of this.inDoubt.keys()) if (!other.startsWith("/docs{")) this.inDoubt.delete(other);
       this.inDoubt.delete(request);
@@ -159,13 +194,13 @@ export class Client {
   }
 
   /** Sends a write that only its peer has to one that says it can save. The key makes the two one write. */
-  private async saveElsewhere<Reply>(route: string, body: object, tries: Tries): Promise<Reply | undefined> {
+  private async saveElsewhere<Reply>(send: () => Promise<Reply>): Promise<Reply | undefined> {
     const [first] = this.peers;
     const better = await Promise.any(this.peers.map(ready)).catch(() => undefined);
     if (!better) return undefined;
     this.prefer([better]);
-    const reply = await this.post<Reply & { saved?: boolean }>(route, body, tries).catch(() => undefined);
-    if (reply?.saved) return reply;
+    const reply = await send().catch(() => undefined);
+    if ((reply as { saved?: boolean } | undefined)?.saved) return reply;
     this.prefer([first!]);
     return undefined;
   }
@@ -182,12 +217,13 @@ export class Client {
     const doc = parts[0] === "docs" ? parts[1] : undefined;
     // A peer that is cut off would sweep only its own copies, and save none.
     if (parts[0] === "sweeps") await this.transport.leaveCutOffPeer();
-    const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];
     try {
-      return await send(parts, stale ? { stale } : {}).catch(async (error: unknown) => {
-        if (!(error instanceof Unreachable) || error instanceof Overloaded || doc === undefined || stale) throw error;
+      return await send(parts, {}).catch(async (error: unknown) => {
+        if (!(error instanceof Unreachable) || error instanceof Overloaded || doc === undefined) throw error;
+        // Peers that had the document open would each wait as long again, and then say the same.
+        if (error.codes.length && !error.codes.includes("catching_up")) throw error;
         const reply = await send(parts, { stale: true });
-        this.acceptStale(doc, true);
+        this.stale.set(doc, [...new Set(this.stale.get(doc)).add(this.peers[0]!)]);
         return reply;
       });
     } catch (error) {

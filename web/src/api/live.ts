@@ -1,6 +1,6 @@
 // The messages of the live WebSocket. `docs/live.md` describes the protocol.
 
-import type { AuthorKind, Failure, Replica, Revert, Run, Splice } from "./types";
+import type { AuthorKind, Failure, Replica, Role, Revert, Run, Splice } from "./types";
 
 export interface Cursor {
   anchor: number;
@@ -28,8 +28,17 @@ export type Patch = Splice & Partial<Move>;
 /** How the editor wants to be spoken to. */
 export const DIALECT = { unit: "utf16", sparse: true, moves: true, pieces: true, exact: true } as const;
 
+interface Hello {
+  token: string;
+  since?: string;
+  stale: boolean;
+  movable?: boolean;
+  only_if_well?: true;
+  home?: string;
+}
+
 export type ClientMessage =
-  | { hello: { token: string; since?: string; stale: boolean; movable?: boolean; home?: string } & typeof DIALECT }
+  | { hello: Hello & typeof DIALECT }
   | { open: { n: number; automatic: true } }
   | { edit: { n: number; run: string; base: string; splices: Edit[]; cut?: string; more?: true } }
   | { undo: Span & { n: number; run: string; base: string; redo: boolean; more?: true } }
@@ -39,6 +48,7 @@ export type ClientMessage =
 export interface Attributes {
   title: string;
   authors: string[] | null;
+  trashed?: boolean;
 }
 
 export interface Welcome extends Attributes {
@@ -48,10 +58,13 @@ export interface Welcome extends Attributes {
   replicas: Replica[];
   peer: string;
   read_only: boolean;
+  role?: Role;
   format?: "text" | "docx";
   plain?: boolean;
   /** How long the oldest unsaved change on that peer has waited, or 0. Older peers do not say. */
   unsaved_ms?: number;
+  /** How late that peer has lately run, if it is busy. */
+  late_ms?: number;
 }
 
 export interface Change {
@@ -84,6 +97,8 @@ export interface PeerMessage {
   welcome?: Welcome;
   elsewhere?: { replicas: Replica[] };
   leaving?: { replicas: Replica[] };
+  /** With none, it has recovered. */
+  sick?: { replicas: Replica[] };
   opened?: { n: number; run: string };
   change?: Change;
   saved?: { n: number };
@@ -92,7 +107,7 @@ export interface PeerMessage {
   revert?: Revert;
   attributes?: Attributes;
   presence?: Presence;
-  pong?: { unsaved_ms?: number };
+  pong?: { unsaved_ms?: number; late_ms?: number };
 }
 
 /** A version's `digest`: its 32-bit FNV-1a hash. */

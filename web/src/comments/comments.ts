@@ -13,6 +13,7 @@ import { Marks, markSet, Words } from "../editor/marks";
 import type { LiveDocument } from "../sync/document";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
+import { onceDrawn } from "../ui/timing";
 import { type Draft, Drafts } from "./drafts";
 
 /** Begins the name of a thread that no peer has yet. */
@@ -127,7 +128,7 @@ export class Comments {
       this.places.set(id, { from: words.from, to: words.to });
     }
     this.activate(id);
-    requestAnimationFrame(() => this.view.scrollDOM.querySelector<HTMLElement>(".thread.active textarea")?.focus());
+    onceDrawn(() => this.view.scrollDOM.querySelector<HTMLElement>(".thread.active textarea")?.focus());
   }
 
   activate(id: string | undefined): void {

@@ -9,7 +9,7 @@ const isMark = among(/\p{M}/u);
 const isLetter = among(/[\p{Alphabetic}\p{N}\p{M}]/u);
 const isNumeric = among(/\p{N}/u);
 const isCurrency = among(/\p{Sc}/u);
-const isIdeographicNumeral = among(/[〇零一二三四五六七八九十百千万萬億亿]/);
+const isIdeographicNumeral = among(/[〇零一二三四五六七八九两兩壹贰貳叁參肆伍陆陸柒捌玖十百千万萬億亿兆拾佰仟]/);
 const isJamo = among(/[\u1100-\u11ff]/);
 const isUnspaced = among(
   /(?!\p{M})[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u2e80-\u312f\u3190-\u9fff\uf900-\ufaff\uff66-\uff9f\u{20000}-\u{3ffff}]/u,

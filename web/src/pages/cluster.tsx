@@ -73,6 +73,7 @@ function Peers({ peers, level }: { peers: PeerStatus[]; level: number }) {
           <tr key={peer.peer}>
             <th scope="row">
               {peer.machine} {peer.laptop && <span class="badge">Laptop</span>} <span class="muted">{peer.office}</span>
+              {peer.cores > 1 && <span class="muted"> {count(peer.cores, "core")}</span>}
             </th>
             <td>
               <span class={`badge ${!peer.up ? "bad" : peer.draining ? "amber" : "good"}`}>

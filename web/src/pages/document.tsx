@@ -15,6 +15,7 @@ import type { LiveDocument } from "../sync/document";
 import { useDroppedFiles } from "../ui/drop";
 import { count, hueOf } from "../ui/format";
 import { attempt } from "../ui/notices";
+import { onceDrawn } from "../ui/timing";
 import { drawPast } from "../word/layout";
 import { ReplyDialog } from "../word/reply";
 import { returnFocusTo } from "./focus";
@@ -40,7 +41,7 @@ function Past({ space }: { space: Workspace }) {
   }, [text]);
   const close = () => {
     space.past.value = undefined;
-    requestAnimationFrame(() => space.view.focus());
+    onceDrawn(() => space.view.focus());
   };
   return (
     <div class="past">

@@ -1,5 +1,6 @@
 // What can be done to a whole document, from the home page or from within it.
 
+import type { ComponentChildren } from "preact";
 import { type Client, path } from "../api/client";
 import { list } from "../ui/format";
 import { warn, warnIfUnsaved } from "../ui/notices";
@@ -34,14 +35,15 @@ export function TitleDialog(props: {
   heading: string;
   action: string;
   title: string;
-  submit: (title: string) => Promise<void>;
+  submit: (title: string, form: FormData) => Promise<void>;
   onClose: () => void;
+  children?: ComponentChildren;
 }) {
   return (
     <Dialog
       title={props.heading}
       action={props.action}
-      submit={(form) => props.submit((form.get("title") as string).trim())}
+      submit={(form) => props.submit((form.get("title") as string).trim(), form)}
       onClose={props.onClose}
     >
       <label>
@@ -56,6 +58,7 @@ export function TitleDialog(props: {
           onFocus={(event) => event.currentTarget.select()}
         />
       </label>
+      {props.children}
     </Dialog>
   );
 }

@@ -4,9 +4,11 @@ import { effect, signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import { type Account, signOut } from "../account";
-import { href, route } from "../route";
+import { goToProvider } from "../oauth";
+import { go, href, route } from "../route";
 import { local } from "../storage";
 import type { OwnVersion } from "../sync/ahead";
+import { attempt } from "../ui/notices";
 import { Avatar, Dialog, Menu, Switch } from "../ui/parts";
 import { download } from "./files";
 
@@ -59,11 +61,18 @@ export function AccountMenu({ account: { me, courier } }: { account: Account }) 
           Signed in as <strong>{me.author}</strong>
         </p>
         <Switch label="Theme" options={THEMES} value={theme.value} onChange={(value) => (theme.value = value)} />
+        {me.kind !== "agent" && <button onClick={() => go({ page: "agents" })}>Your agents</button>}
+        {me.kind === "admin" && <button onClick={() => go({ page: "people" })}>People</button>}
+        {me.signed_in && <button onClick={() => attempt(goToProvider())}>Sign in again</button>}
         <button onClick={() => void leave()}>Sign out here</button>
-        <p class="muted">
-          Other browsers and unrelated addresses stay signed in. An admin can end your token everywhere with{" "}
-          <code>retract revoke</code>.
-        </p>
+        {me.signed_in ? (
+          <p class="muted">That ends this sign-in in every tab. Your agents and other browsers go on.</p>
+        ) : (
+          <p class="muted">
+            Other browsers and unrelated addresses stay signed in. An admin can end your token everywhere with{" "}
+            <code>retract revoke</code>.
+          </p>
+        )}
       </Menu>
       {copies.value.length > 0 && <LastCopies copies={copies.value} onClose={() => (copies.value = [])} />}
     </>
@@ -72,6 +81,7 @@ export function AccountMenu({ account: { me, courier } }: { account: Account }) 
 
 const PAGES = [
   [undefined, "Documents"],
+  ["review", "Review"],
   ["sweep", "Take back an author"],
   ["cluster", "Cluster"],
 ] as const;
@@ -86,7 +96,11 @@ export function Frame({ account, title, children }: { account: Account; title: s
         </span>
         <nav aria-label="Pages">
           {PAGES.map(([page, name]) => (
-            <a key={name} href={href({ page })} aria-current={route.value.page === page ? "page" : undefined}>
+            <a
+              key={name}
+              href={href({ page })}
+              aria-current={(route.value.page ?? "documents") === (page ?? "documents") ? "page" : undefined}
+            >
               {name}
             </a>
           ))}

@@ -25,8 +25,12 @@ export async function packed(file: File): Promise<{ name: string; data: string }
   return { name: file.name, data: url.slice(url.indexOf(",") + 1 || url.length) };
 }
 
-export async function create(client: Client, title: string, file?: File, from?: string): Promise<string> {
-  const created = await client.write<DocCreated>("/docs", { title, from, file: file && (await packed(file)) });
+export async function create(
+  client: Client,
+  fields: { title: string; matter?: string; from?: string },
+  file?: File,
+): Promise<string> {
+  const created = await client.write<DocCreated>("/docs", { ...fields, file: file && (await packed(file)) });
   warnIfUnsaved(created);
   if (created.warnings.length)
     warnOf(created.id, `“${created.title}”: ${created.warnings.slice(0, MOST_WARNINGS).map(messageOf).join(" ")}`);
@@ -37,15 +41,15 @@ export async function importFiles(
   client: Client,
   files: File[],
   senders: Map<File, string>,
+  matter?: string,
 ): Promise<{ docs: string[]; failures: string[] }> {
   const [docs, failures]: [string[], string[]] = [[], []];
   for (const file of files) {
     if (client.isClosed) break;
     importing.value = { client, name: file.name };
     try {
-      docs.push(
-        await create(client, file.name.replace(/\.(md|markdown|docx)$/i, ""), file, senders.get(file) || undefined),
-      );
+      const title = file.name.replace(/\.(md|markdown|docx)$/i, "");
+      docs.push(await create(client, { title, matter, from: senders.get(file) || undefined }, file));
     } catch (error) {
       failures.push(`“${file.name}” was not imported. ${messageOf(error)}`);
     }

@@ -17,6 +17,8 @@ import type { Withdrawals } from "../sync/withdrawals";
 import { wordsIn } from "../sync/words";
 import { count, list, shorten } from "../ui/format";
 import { Act, Dialog, Icon } from "../ui/parts";
+import { setTrashed } from "../firm/filing";
+import { attempt } from "../ui/notices";
 import { download, LOST_CHANGES, mayLack } from "./files";
 import { PutBack } from "./putBack";
 
@@ -196,6 +198,18 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
   const machines = list(missing.map(({ machine }) => machine));
   return (
     <>
+      {doc.trashed.value && (
+        <Banner text="This document is in the trash, so it cannot be changed.">
+          {doc.role.value === "own" && (
+            <Act
+              about="untrash"
+              onClick={() => attempt(setTrashed({ client: doc.client, id: doc.id, title: doc.title.value }, false))}
+            >
+              Take out of the trash
+            </Act>
+          )}
+        </Banner>
+      )}
       {obstacle && <Refusal doc={doc} obstacle={obstacle} />}
       {view && doc.withdrawals.all.value.length > 0 && <Withdrawn withdrawals={doc.withdrawals} />}
       {doc.barrier.cause.value && <Barred cause={doc.barrier.cause.value} />}

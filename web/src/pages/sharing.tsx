@@ -1,38 +1,20 @@
 // Who can open a document. The dialog changes only the list that it showed.
 
 import { useSignal } from "@preact/signals";
-import { useEffect } from "preact/hooks";
+import type { RefObject } from "preact";
+import { useEffect, useRef } from "preact/hooks";
 import { account } from "../account";
-import { codeOf, InDoubt, messageOf, path } from "../api/client";
+import { type Client, codeOf, InDoubt, messageOf, path } from "../api/client";
 import type { Access, AccessChange, Shared } from "../api/types";
+import { NameInput, useUsers } from "../firm/names";
 import { homeUrl } from "../home";
 import { href } from "../route";
 import { list, when } from "../ui/format";
-import { attempt } from "../ui/notices";
-import { Dialog, Problem } from "../ui/parts";
+import { Copyable, Dialog, Problem } from "../ui/parts";
 import { warnIfUnsaved } from "../ui/notices";
 import type { DocDialog } from "./files";
 
 const LATEST_CHANGES = 5;
-
-function LinkField({ id }: { id: string }) {
-  const link = `${homeUrl()}/${href({ doc: id })}`;
-  const copied = useSignal(false);
-  const copy = () => attempt(navigator.clipboard.writeText(link).then(() => (copied.value = true)));
-  return (
-    <div class="row">
-      <label class="grow">
-        Link (it holds no token)
-        <input readOnly value={link} onFocus={(event) => event.currentTarget.select()} />
-      </label>
-      {navigator.clipboard && (
-        <button type="button" onClick={copy}>
-          {copied.value ? "Copied" : "Copy"}
-        </button>
-      )}
-    </div>
-  );
-}
 
 function deedOf({ author, action, added, removed }: AccessChange): string {
   if (action === "open") return `${author} opened it to everyone`;
@@ -41,8 +23,25 @@ function deedOf({ author, action, added, removed }: AccessChange): string {
   return `${author} ${deeds.filter(Boolean).join(", and ") || "left it as it was"}`;
 }
 
-function Choices({ access: { authors, changes } }: { access: Access }) {
-  const restricted = useSignal(authors !== null);
+/** Adds a name to the list once it has been picked, or typed in full. */
+function AddName({ client, list }: { client: Client; list: RefObject<HTMLTextAreaElement | null> }) {
+  const typed = useSignal("");
+  const names = useUsers(client, typed.value);
+  const add = ({ currentTarget: field }: { currentTarget: HTMLInputElement }) => {
+    const all = [...list.current!.value.split("\n"), field.value].map((name) => name.trim());
+    [list.current!.value, field.value] = [[...new Set(all.filter(Boolean))].join("\n"), ""];
+  };
+  if (!names.length) return null;
+  return (
+    <label>
+      Add someone who has signed in
+      <NameInput names={names} onChange={add} onInput={(event) => (typed.value = event.currentTarget.value)} />
+    </label>
+  );
+}
+
+function Choices({ client, access: { authors, changes, matters = [] } }: { client: Client; access: Access }) {
+  const [restricted, list] = [useSignal(authors !== null), useRef<HTMLTextAreaElement>(null)];
   const choice = (value: boolean, words: string) => (
     <label class="choice">
       <input
@@ -58,15 +57,21 @@ function Choices({ access: { authors, changes } }: { access: Access }) {
     <>
       <fieldset>
         <legend>Who can open it</legend>
-        {choice(false, "Everyone in the firm")}
+        {choice(false, matters.length ? "Every member of its matter" : "Everyone in the firm")}
         {choice(true, "Only you and named authors")}
       </fieldset>
       {restricted.value && (
         <label>
           People and agents, one on each line, spelt as they sign in
-          <textarea name="authors" rows={4} defaultValue={authors?.join("\n")} />
+          <textarea ref={list} name="authors" rows={4} defaultValue={authors?.join("\n")} />
         </label>
       )}
+      {restricted.value && <AddName client={client} list={list} />}
+      {matters.map((matter) => (
+        <p key={matter} class="muted">
+          Only members of <a href={href({ matter })}>its matter</a> can open it, whoever is named here.
+        </p>
+      ))}
       {changes.length > 0 && (
         <ul class="muted" aria-label="Latest changes of access">
           {changes.map((change) => (
@@ -120,8 +125,8 @@ export function ShareDialog({ client, id, title, onClose }: DocDialog) {
   };
   return (
     <Dialog title={`Share “${title}”`} action={access.value && "Save"} submit={access.value && share} onClose={onClose}>
-      <LinkField id={id} />
-      {access.value && <Choices key={access.value.revision} access={access.value} />}
+      <Copyable label="Link (it holds no token)" text={`${homeUrl()}/${href({ doc: id })}`} />
+      {access.value && <Choices key={access.value.revision} client={client} access={access.value} />}
       <Problem text={problem.value} />
     </Dialog>
   );

@@ -11,6 +11,7 @@ import { count, when } from "../ui/format";
 import { attempt, notifyBusy } from "../ui/notices";
 import { Act, Problem, Table } from "../ui/parts";
 import { Frame } from "./frame";
+import { MatterField, matterIn } from "../firm/filing";
 import { noteSweep, sweepsOf } from "./sweeps";
 
 /** The peer answers after this long with its progress, and the work goes on. */
@@ -26,6 +27,8 @@ interface Scope {
   author: string;
   since: number;
   until?: number;
+  task?: string;
+  matter?: string;
   spare_accepted?: boolean;
 }
 
@@ -53,13 +56,28 @@ function localTime(ms: number): string {
   return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
 }
 
-function ScopeForm({ preview, changed }: { preview: (scope: Scope) => void; changed: () => void }) {
-  const { author, since } = route.value;
+function ScopeForm({
+  client,
+  preview,
+  changed,
+}: {
+  client: Client;
+  preview: (scope: Scope) => void;
+  changed: () => void;
+}) {
+  const { author, since, task } = route.value;
   const submit = (event: Event) => {
     event.preventDefault();
     const form = new FormData(event.target as HTMLFormElement);
     const time = (name: string) => (form.get(name) ? new Date(form.get(name) as string).getTime() : undefined);
-    preview({ author: (form.get("author") as string).trim(), since: time("since")!, until: time("until") });
+    const text = (name: string) => (form.get(name) as string).trim();
+    preview({
+      author: text("author"),
+      since: time("since")!,
+      until: time("until"),
+      task: text("task") || undefined,
+      matter: matterIn(form),
+    });
   };
   return (
     <form class="card row" onSubmit={submit} onInput={changed}>
@@ -80,6 +98,11 @@ function ScopeForm({ preview, changed }: { preview: (scope: Scope) => void; chan
         Until (optional)
         <input name="until" type="datetime-local" />
       </label>
+      <label>
+        Task (optional)
+        <input name="task" defaultValue={task} maxLength={1000} />
+      </label>
+      <MatterField client={client} none="All documents" />
       <button>Preview</button>
     </form>
   );
@@ -107,7 +130,8 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
   );
 }
 
-function Confirm({ sweep, spared, start }: { sweep: Sweep; spared: number; start: (reason: string) => void }) {
+function Confirm(props: { sweep: Sweep; spared: number; busy: boolean; start: (reason: string) => void }) {
+  const { sweep, spared, busy, start } = props;
   const { docs, unreachable, preview } = sweep;
   const reason = useSignal("");
   const where = unreachable.length ? ", on the peers that answered" : "";
@@ -121,7 +145,7 @@ function Confirm({ sweep, spared, start }: { sweep: Sweep; spared: number; start
         Reason (optional)
         <input maxLength={1000} onInput={(event) => (reason.value = event.currentTarget.value)} />
       </label>
-      <Act class="primary" about={preview}>
+      <Act class="primary" about={preview} busy={busy}>
         Take back{" "}
         {count(
           total((doc) => doc.runs.length),
@@ -146,6 +170,7 @@ function Sparing(props: {
   preview: (scope: Scope) => void;
 }) {
   const { client, docs, scope, accepted, busy, preview } = props;
+  const where = useSignal<SweptDoc[]>([]);
   useEffect(() => {
     let isWanted = true;
     const body = { ...scope, spare_accepted: false, dry_run: true };
@@ -153,10 +178,11 @@ function Sparing(props: {
       accepted.value = 0;
       // A preview that spares lacks the documents in which all is accepted.
       const all = scope.spare_accepted ? (await client.post<Sweep>("/sweeps", body)).docs : docs;
-      for (const { doc } of all.slice(0, MOST_COUNTED)) {
-        const reply = await client.post<RevertReply>(path`/docs/${doc}/reverts`, body);
+      for (const swept of all.slice(0, MOST_COUNTED)) {
+        const reply = await client.post<RevertReply>(path`/docs/${swept.doc}/reverts`, body);
         if (!isWanted) return;
         accepted.value += reply.accepted?.length ?? 0;
+        if (reply.accepted?.length) where.value = [...where.value, swept];
       }
     };
     attempt(add());
@@ -164,15 +190,28 @@ function Sparing(props: {
   }, []);
   const some = `${count(accepted.value, "change")}${docs.length > MOST_COUNTED ? " or more" : ""}`;
   return (
-    <label class={accepted.value ? "choice caution" : "choice"}>
-      <input
-        type="checkbox"
-        checked={scope.spare_accepted ?? false}
-        disabled={busy}
-        onChange={({ currentTarget }) => preview({ ...scope, spare_accepted: currentTarget.checked })}
-      />
-      Spare {accepted.value ? `the ${some}` : "any changes"} that someone has accepted
-    </label>
+    <>
+      <label class={accepted.value ? "choice caution" : "choice"}>
+        <input
+          type="checkbox"
+          checked={scope.spare_accepted ?? false}
+          disabled={busy}
+          onChange={({ currentTarget }) => preview({ ...scope, spare_accepted: currentTarget.checked })}
+        />
+        Spare {accepted.value ? `the ${some}` : "any changes"} that someone has accepted
+      </label>
+      {where.value.length > 0 && (
+        <p class="muted">
+          Accepted work is in:{" "}
+          {where.value.map(({ doc, title, runs }, index) => (
+            <span key={doc}>
+              {index > 0 && ", "}
+              <a href={href({ doc, run: runs[0] })}>{title || "Untitled"}</a>
+            </span>
+          ))}
+        </p>
+      )}
+    </>
   );
 }
 
@@ -274,11 +313,11 @@ export function SweepPage({ account }: { account: Account }) {
   const silence = useSignal("");
   const sweep = useSignal<Sweep | undefined>(undefined);
   const scope = useSignal<Scope | undefined>(undefined);
-  const [isSparing, accepted] = [useSignal(false), useSignal(0)];
+  const [isSparing, accepted] = [useSignal(true), useSignal(0)];
   const last = useSignal<Action>("resume");
   useEffect(() => void (last.value = "resume"), [id]);
   const latest = useRef<Promise<Sweep>>(undefined);
-  const isPolling = useRef(false);
+  const [isPolling, isPreviewing] = [useRef(false), useRef(false)];
   /** Shows the reply, unless another call has begun since. */
   const follow = (call: Promise<Sweep>, trouble = problem) => {
     latest.current = call;
@@ -295,8 +334,10 @@ export function SweepPage({ account }: { account: Account }) {
       .catch((error: unknown) => call === latest.current && (trouble.value = messageOf(error)))
       .finally(() => call === latest.current && (busy.value = false));
   };
-  const ask = (call: () => Promise<Sweep>) => {
-    if (busy.value) return notifyBusy();
+  /** A preview gives way to a later one, since it writes nothing. */
+  const ask = (call: () => Promise<Sweep>, isPreview = false) => {
+    if (busy.value && !(isPreview && isPreviewing.current)) return notifyBusy();
+    isPreviewing.current = isPreview;
     [busy.value, problem.value] = [true, ""];
     follow(call());
   };
@@ -322,7 +363,7 @@ export function SweepPage({ account }: { account: Account }) {
       isSparing.value = chosen.spare_accepted ?? isSparing.value;
       scope.value = { ...chosen, spare_accepted: isSparing.value };
       return client.post("/sweeps", { ...scope.value, dry_run: true });
-    });
+    }, true);
   const changed = () => (scope.value = sweep.value = undefined);
   const start = (reason: string) =>
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
@@ -341,7 +382,7 @@ export function SweepPage({ account }: { account: Account }) {
         Takes back every run that a person or an agent began in a stretch of time, in all the documents that you can
         open. Everyone else's text stays. You see a preview first, and can undo it afterwards.
       </p>
-      {!id && <ScopeForm preview={preview} changed={changed} />}
+      {!id && <ScopeForm client={client} preview={preview} changed={changed} />}
       <Problem text={problem.value || silence.value} />
       {busy.value && last.value === "undo" && <progress aria-label="Undoing" />}
       {shown && !id && scope.value && (shown.docs.length > 0 || scope.value.spare_accepted) && (
@@ -359,7 +400,7 @@ export function SweepPage({ account }: { account: Account }) {
         (id ? (
           <Progress sweep={shown} undoing={last.value === "undo"} act={act} />
         ) : (
-          <Confirm sweep={shown} spared={isSparing.value ? accepted.value : 0} start={start} />
+          <Confirm sweep={shown} spared={isSparing.value ? accepted.value : 0} busy={busy.value} start={start} />
         ))}
       {!!shown?.unreachable.length && (
         <p class="caution">

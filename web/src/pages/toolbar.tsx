@@ -5,7 +5,9 @@ import { runScopeHandlers } from "@codemirror/view";
 import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
+import { FileDialog, setTrashed } from "../firm/filing";
 import { count } from "../ui/format";
+import { attempt } from "../ui/notices";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
 import { SendDialog } from "../word/sending";
 import { download, exportText, RenameDialog } from "./files";
@@ -104,9 +106,10 @@ export function Toolbar(props: {
   const { doc, view, authors, comments } = space;
   const resolved = comments.threads.value.filter((thread) => thread.resolved).length;
   const open = comments.threads.value.length - resolved;
-  const dialog = useSignal<"rename" | "share" | "send" | "keys" | undefined>(undefined);
+  const dialog = useSignal<"rename" | "file" | "share" | "send" | "keys" | undefined>(undefined);
   const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
   const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
+  const isOwner = doc.role.value === "own";
   const find = () => openSearchPanel(view);
   const exportShown = () => {
     const [past, { unheard, lostChanges }] = [space.past.value, doc.currency];
@@ -150,17 +153,20 @@ export function Toolbar(props: {
         <IconButton icon="search" label="Find" onClick={find} />
         {editable && <IconButton icon="comment" label="Add a comment" onClick={() => comments.begin()} />}
         <button onClick={send}>Send</button>
-        {editable && <button onClick={share}>Share</button>}
+        {isOwner && <button onClick={share}>Share</button>}
       </div>
       <Menu label="More" face={<Icon name="more" />}>
         {editable && !space.past.value && <Keyless space={space} />}
         <button class="narrow-only" onClick={() => authors.toggle()}>
           {authors.coloured.value ? "Hide authors' colours" : "Colour by author"}
         </button>
+        <button onClick={() => space.unreviewed.toggle()}>
+          {space.unreviewed.isShown.value ? "Hide marks on unreviewed changes" : "Mark unreviewed changes"}
+        </button>
         <button class="narrow-only" onClick={find}>
           Find
         </button>
-        {editable && (
+        {isOwner && (
           <button class="narrow-only" onClick={share}>
             Share
           </button>
@@ -182,6 +188,8 @@ export function Toolbar(props: {
         </button>
         {editable && <button onClick={pickReply}>Bring back their reply…</button>}
         {!doc.isWord && <button onClick={exportShown}>Export</button>}
+        {isOwner && <button onClick={() => (dialog.value = "file")}>Move to a matter</button>}
+        {isOwner && editable && <button onClick={() => attempt(setTrashed(common, true))}>Move to the trash</button>}
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
       </Menu>
       <IconButton
@@ -192,6 +200,7 @@ export function Toolbar(props: {
       />
       <AccountMenu account={account} />
       {dialog.value === "rename" && <RenameDialog {...common} />}
+      {dialog.value === "file" && <FileDialog {...common} />}
       {dialog.value === "share" && <ShareDialog {...common} />}
       {dialog.value === "send" && <SendDialog space={space} onClose={common.onClose} />}
       {dialog.value === "keys" && <Shortcuts onClose={common.onClose} />}

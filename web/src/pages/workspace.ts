@@ -15,10 +15,12 @@ import { labelOf } from "../review/cards";
 import { Review } from "../review/review";
 import { Runs } from "../review/runs";
 import { cited } from "../review/spots";
+import { Unreviewed } from "../review/unreviewed";
 import { textOf } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
 import { attempt, notify } from "../ui/notices";
+import { onceDrawn } from "../ui/timing";
 import { Layout } from "../word/layout";
 
 export class Workspace {
@@ -28,13 +30,15 @@ export class Workspace {
   readonly comments: Comments;
   readonly company: Company;
   readonly authors: Authors;
+  readonly unreviewed: Unreviewed;
   readonly sections: Signal<Section[]>;
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
   readonly past = signal<{ text: Text; moment: string; version: string } | undefined>(undefined);
   /** A file from the other side that the user is looking at. */
   readonly reply = signal<File | undefined>(undefined);
-  private readonly layout: Layout[];
+  private askedPast?: Promise<Doc>;
+  private readonly parts: { stop(): void }[];
   private readonly outliner: Outliner;
 
   constructor(
@@ -49,11 +53,13 @@ export class Workspace {
       offer: (writer) => this.offer(writer),
       select: (run) => this.review.select(run),
     });
+    this.unreviewed = new Unreviewed(doc, (run) => ["person", "admin"].includes(this.runs.kindOf(run) ?? ""));
     this.outliner = new Outliner(doc);
     this.sections = this.outliner.sections;
-    this.layout = doc.isWord ? [new Layout(doc)] : [];
+    const layout = doc.isWord ? [new Layout(doc)] : [];
     dialect.isMarkdown = doc.isMarkdown;
-    const parts = [this.review, this.comments, this.company, this.authors, this.outliner, ...this.layout];
+    const parts = [this.review, this.comments, this.company, this.authors, this.unreviewed, this.outliner, ...layout];
+    this.parts = parts;
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
 
     this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
@@ -65,16 +71,7 @@ export class Workspace {
   }
 
   stop(): void {
-    for (const part of [
-      this.runs,
-      this.review,
-      this.comments,
-      this.company,
-      this.authors,
-      this.outliner,
-      ...this.layout,
-    ])
-      part.stop();
+    for (const part of [this.runs, ...this.parts]) part.stop();
     dialect.isMarkdown = true;
     this.doc.session.retyping.caret = () => undefined;
     this.doc.onChange.clear();
@@ -106,15 +103,15 @@ export class Workspace {
     const run = this.review.selected.value;
     if (!run) return;
     this.review.select(undefined);
-    requestAnimationFrame(() => document.querySelector<HTMLElement>(`[data-run="${CSS.escape(run)}"]`)?.focus());
+    onceDrawn(() => document.querySelector<HTMLElement>(`[data-run="${CSS.escape(run)}"]`)?.focus());
   }
 
   showPast(at: string, moment: string): void {
     const { client, route } = this.doc;
-    attempt(
-      client
-        .get<Doc>(route, { at })
-        .then(({ text, version }) => (this.past.value = { text: textOf(text), moment, version })),
-    );
+    const asking = (this.askedPast = client.get<Doc>(route, { at }));
+    const show = ({ text, version }: Doc) => {
+      if (asking === this.askedPast) this.past.value = { text: textOf(text), moment, version };
+    };
+    attempt(asking.then(show));
   }
 }

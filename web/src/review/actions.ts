@@ -7,13 +7,15 @@ import type { Report, RevertReply, Run, Settled, Settlement } from "../api/types
 import type { LiveDocument } from "../sync/document";
 import { noteNews } from "../ui/aim";
 import { notifyBusy } from "../ui/notices";
-import { type Facts, Receipts, type Settling } from "./receipts";
+import { type Facts, Receipts, type Settling, type Taking } from "./receipts";
 import type { Card } from "./spots";
 import { deedOf } from "./wording";
 
 /** Of the runs that an undo names, so many are asked whether other reverts hold them. */
 const MOST_RUNS = 100;
 const UNMARKED = { kept: [], check: [], spots: [], runs: [], outvoted: [] };
+
+type Naming = (facts: Facts) => Taking;
 
 /** Why the last request failed, and how to insist if that is possible. */
 export interface Refusal {
@@ -22,7 +24,7 @@ export interface Refusal {
 }
 
 /** Only a dry run, and a take-back of an author, can have no name. */
-export function factsOf(reply: RevertReply): Facts {
+function factsOf(reply: RevertReply): Facts {
   return { ...reply, revert: reply.revert! };
 }
 
@@ -48,17 +50,24 @@ export class Actions {
     if (revert.undoes && !this.refusal.value?.insist) this.refusal.value = undefined;
   }
 
-  private sendUndo(revert: string): Promise<RevertReply> {
-    return this.doc.client.write<RevertReply>(this.doc.route + path`/reverts/${revert}/undo`, {});
+  /** Writes a revert or an undo, and gives it a receipt. What it was `about` may depend on its report. */
+  async step(route: string, body: object, about: (saved: RevertReply) => Naming | Promise<Naming>): Promise<void> {
+    const { reply, report } = await this.doc.client.writeStep(this.doc.route + route, body);
+    const naming = await about(reply);
+    const named = (reply: RevertReply): [Taking, Facts] => [naming(factsOf(reply)), factsOf(reply)];
+    // Only its report can say why a step has changed nothing.
+    if (report && reply.changed) await this.receipts.issueAhead(...named(reply), () => report().then(named));
+    else this.receipts.issue(...named((await report?.().catch(() => undefined)) ?? reply));
   }
 
   /** `reverting` says whether this undo takes the edits back again, as undoing an undo does. */
   undo(revert: string, subject: string, reverting: boolean): void {
-    this.act(revert, async () => {
-      const reply = await this.sendUndo(revert);
-      const partlyHeld = !reverting && (await this.isPartlyHeld(reply).catch(() => false));
-      this.receipts.issue({ subject, reverting, partlyHeld }, factsOf(reply));
-    });
+    this.act(revert, () =>
+      this.step(path`/reverts/${revert}/undo`, {}, async (reply) => {
+        const partlyHeld = !reverting && (await this.isPartlyHeld(reply).catch(() => false));
+        return () => ({ subject, reverting, partlyHeld });
+      }),
+    );
   }
 
   private async isPartlyHeld({ revert, runs }: RevertReply): Promise<boolean> {
@@ -81,8 +90,9 @@ export class Actions {
 
   /** For a settlement, or for the undo of one. Its receipt goes on being about that. */
   undoSettlement(revert: string, { action, card }: Settling): void {
+    const { client, route } = this.doc;
     this.act(revert, async () => {
-      const { saved, state } = await this.sendUndo(revert);
+      const { saved, state } = (await client.writeStep(route + path`/reverts/${revert}/undo`, {})).reply;
       this.receipts.issue({ action, card }, { ...UNMARKED, revert, saved, state });
     });
   }

@@ -59,19 +59,27 @@ export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
 }
 
 /** Something between a few words of the text on each side. */
-export function InContext(props: { before: string; after: string; children: ComponentChildren }) {
+export function InContext(props: { before: string; after: string; reach?: number; children: ComponentChildren }) {
+  const { reach = 24 } = props;
   const before = withoutMarkers(props.before).split("\n").at(-1)!;
   const after = withoutMarkers(props.after).split("\n")[0]!;
   return (
     <span class="difference">
-      {before.length > 24 ? before.slice(-24).replace(/^\S*\s/, "… ") : before}
+      {before.length > reach ? before.slice(-reach).replace(/^\S*\s/, "… ") : before}
       {props.children}
-      {after.length > 24 ? after.slice(0, 24).replace(/\s\S*$/, " …") : after}
+      {after.length > reach ? after.slice(0, reach).replace(/\s\S*$/, " …") : after}
     </span>
   );
 }
 
-export function Difference(props: { before: string; removed: string; inserted: string; after: string; most?: number }) {
+export function Difference(props: {
+  before: string;
+  removed: string;
+  inserted: string;
+  after: string;
+  most?: number;
+  reach?: number;
+}) {
   return (
     <InContext {...props}>
       {props.removed && (
@@ -99,6 +107,20 @@ export function Change({ passage, bare }: { passage: Passage; bare?: boolean }) 
     <span class="difference">
       <span class="badge good">Moved</span> <span class="run-moved">{quoted(passage.present, 120)}</span>
     </span>
+  );
+}
+
+/** What its author said about it. */
+export function Notes({ passage }: { passage: Passage }) {
+  // A peer that has yet to be upgraded sends none.
+  return (
+    <>
+      {passage.notes?.map((note) => (
+        <span class="why" key={note}>
+          {note}
+        </span>
+      ))}
+    </>
   );
 }
 

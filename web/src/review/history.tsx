@@ -67,12 +67,14 @@ function Clauses({ space: { doc }, revert }: { space: Workspace; revert: Revert 
 function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; revert: Revert; rivals: number }) {
   const lost = useSignal<string[]>([]);
   useEffect(() => {
+    let isWanted = true;
     const report = doc.client.get<Report>(doc.route + path`/reverts/${revert.revert}`);
     const lines = ({ outvoted, overruled_by: winner }: Report) =>
       winner
         ? [`This did not stand: ${winner.author} ${deedOf(winner)}.`]
         : outvoted.map((each) => lostChoice(each, revert.author));
-    attempt(report.then((now) => (lost.value = lines(now))));
+    attempt(report.then((now) => isWanted && (lost.value = lines(now))));
+    return () => void (isWanted = false);
   }, [rivals]);
   if (!lost.value.length) return null;
   return (

@@ -3,6 +3,7 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { count, list } from "../ui/format";
 import { Act, Icon, IconButton } from "../ui/parts";
+import { isInField } from "../ui/timing";
 import type { Receipt, Taking } from "./receipts";
 import type { Review } from "./review";
 import { type Card, cardsOf, reasonsOf, tally } from "./spots";
@@ -10,7 +11,8 @@ import { headline, lostChoice, takenBy } from "./wording";
 
 const MOST_LINES = 3;
 
-function summary(cards: Card[], { markedAny }: Receipt): string {
+function summary(cards: Card[], { markedAny, awaitsReport }: Receipt): string {
+  if (awaitsReport) return "Looking for places to settle…";
   const { kept, check } = tally(cards);
   const parts = [kept && `${count(kept, "place")} kept`, check && `${count(check, "place")} to read`];
   if (cards.length) return `${list(parts.filter((part) => part !== 0))}:`;
@@ -35,8 +37,7 @@ export function ReceiptCard({ review: { actions, places }, receipt }: { review: 
   const listed = new Map(places.cards.value.map((card) => [card.ids[0], card]));
   const cards = cardsOf(facts).map((card) => ({ ...card, isTypedBack: listed.get(card.ids[0])?.isTypedBack }));
   const card = useRef<HTMLElement>(null);
-  // A receipt that opens again by itself must not take the keys from someone who is typing.
-  useLayoutEffect(() => void (document.activeElement?.closest(".cm-editor") ?? card.current!.focus()), [revert]);
+  useLayoutEffect(() => void (isInField() || card.current!.focus()), [revert]);
   const standing = facts.state === "reverted";
   return (
     <section class="receipt" aria-label="Receipt" tabIndex={-1} ref={card}>

@@ -53,6 +53,8 @@ export type Receipt<About extends Taking | Settling = Taking | Settling> = About
   facts: Facts;
   /** It marked spots at the time. `facts` has those of now. */
   markedAny: boolean;
+  /** Its report has yet to come, so `facts` has no marks. */
+  awaitsReport?: boolean;
 };
 
 export class Receipts {
@@ -61,6 +63,8 @@ export class Receipts {
   readonly settling = signal<Receipt<Settling> | undefined>(undefined);
   private followed: Receipt[] = [];
   private readonly doubted = new Set<Receipt>();
+  /** A report that is on its way may be older than one that is asked for now. */
+  private completing: Promise<unknown> = Promise.resolve();
   private readonly reading = new Refresher(600, () => this.read());
 
   constructor(private readonly doc: LiveDocument) {
@@ -76,12 +80,26 @@ export class Receipts {
   }
 
   issue(about: Taking | Settling, facts: Facts): void {
-    const receipt = { ...about, facts, markedAny: facts.spots.length > 0 };
-    this.followed = [...this.followed.filter((each) => each.facts.revert !== facts.revert), receipt].slice(-FOLLOWED);
+    // The news of a rival may have come before this reply did.
+    this.doubt([this.follow({ ...about, facts, markedAny: facts.spots.length > 0 })]);
+  }
+
+  /** Shows a receipt at once, and then asks for its `report`. That knows of all the news so far. */
+  async issueAhead(about: Taking, facts: Facts, report: () => Promise<[Taking, Facts]>): Promise<void> {
+    const receipt = this.follow({ ...about, facts, markedAny: false, awaitsReport: true });
+    const complete = ([about, facts]: [Taking, Facts]) => {
+      Object.assign(receipt, about, { facts, markedAny: facts.spots.length > 0, awaitsReport: false });
+      this.update(receipt);
+    };
+    await (this.completing = report().then(complete, () => this.doubt([receipt])));
+  }
+
+  private follow(receipt: Receipt): Receipt {
+    const others = this.followed.filter((each) => each.facts.revert !== receipt.facts.revert);
+    this.followed = [...others, receipt].slice(-FOLLOWED);
     this.settling.value = undefined;
     this.show(receipt);
-    // The news of a rival may have come before this reply did.
-    this.doubt([receipt]);
+    return receipt;
   }
 
   private slotOf(receipt: Receipt) {
@@ -103,7 +121,8 @@ export class Receipts {
       revert ? !runs.length || revert.runs.some((run) => runs.includes(run)) : welcome !== undefined;
     // One's own later steps beat none of one's earlier ones unseen.
     const isOwn = revert?.author === this.doc.author;
-    this.doubt(this.followed.filter((receipt) => this.isShown(receipt) || (!isOwn && mayRace(receipt))));
+    const others = this.followed.filter(({ facts }) => facts.revert !== revert?.revert);
+    this.doubt(others.filter((receipt) => this.isShown(receipt) || (!isOwn && mayRace(receipt))));
   }
 
   private doubt(receipts: Receipt[]): void {
@@ -112,6 +131,7 @@ export class Receipts {
   }
 
   private async read(): Promise<void> {
+    await this.completing;
     for (const receipt of [...this.doubted].reverse()) {
       const [{ client, route }, old] = [this.doc, receipt.facts];
       this.doubted.delete(receipt);
@@ -122,6 +142,7 @@ export class Receipts {
       const before = lossOf(receipt);
       const { state, kept, check, spots, runs, tally, undone_by, overruled_by } = report;
       receipt.facts = { ...old, state, kept, check, spots, runs, tally, undone_by, overruled_by, outvoted };
+      if (receipt.awaitsReport) [receipt.markedAny, receipt.awaitsReport] = [spots.length > 0, false];
       if (this.followed.includes(receipt)) this.update(receipt, before);
     }
   }

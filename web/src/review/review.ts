@@ -24,11 +24,12 @@ import { count, list } from "../ui/format";
 import { notify, warnIfUnsaved } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 import { nameOf } from "../word/authors";
-import { Actions, factsOf } from "./actions";
+import { Actions } from "./actions";
 import { acceptorOf } from "./cards";
 import { Choices, type Contested } from "./choices";
 import { Places } from "./places";
 import { Reading } from "./reading";
+import type { Facts } from "./receipts";
 import { cardMarks, previewMarks, runMarks } from "./redline";
 import { type Card, cardsOf, cardsOnScreen, onScreen } from "./spots";
 
@@ -277,30 +278,25 @@ export class Review {
 
   private send(body: Selection & { reason: string }, study: Study, clause?: string): void {
     const insist = body.passages ? undefined : () => this.send({ ...body, include_unseen: true }, study);
-    this.actions.act(
-      body.passages?.join() ?? body.run,
-      async () => {
-        const { client, route } = this.doc;
-        const [reply, { run, passages }] = [await client.write<RevertReply>(`${route}/reverts`, body), study];
-        // The reviewer may have gone on to another run, or to another reason, meanwhile.
-        if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
-        if (this.selected.value === run.run && !body.passages) this.select(undefined);
-        const whose = `by ${nameOf(run)}${clause ? ` in “${clause}”` : ""}`;
-        const subject = body.passages
-          ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
-          : `the run ${whose}`;
-        const outrun = run.open && study.keptIds === idsOf(reply.kept);
-        // More of an open run may yet arrive and go, so no count of it is final.
-        const counted = run.open && !body.passages ? {} : { whose };
-        const acceptors = passages.flatMap(
-          (passage) => ((body.passages?.includes(passage.id) ?? true) && acceptorOf(passage)) || [],
-        );
-        this.actions.receipts.issue(
-          { subject, ...counted, reverting: true, passages, outrun, acceptors },
-          factsOf(reply),
-        );
-      },
-      insist,
-    );
+    const { run, passages } = study;
+    const about = () => {
+      // The reviewer may have gone on to another run, or to another reason, meanwhile.
+      if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
+      if (this.selected.value === run.run && !body.passages) this.select(undefined);
+      const whose = `by ${nameOf(run)}${clause ? ` in “${clause}”` : ""}`;
+      const subject = body.passages
+        ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
+        : `the run ${whose}`;
+      // More of an open run may yet arrive and go, so no count of it is final.
+      const counted = run.open && !body.passages ? {} : { whose };
+      const acceptors = passages.flatMap(
+        (passage) => ((body.passages?.includes(passage.id) ?? true) && acceptorOf(passage)) || [],
+      );
+      return ({ kept }: Facts) => {
+        const outrun = run.open && study.keptIds === idsOf(kept);
+        return { subject, ...counted, reverting: true, passages, outrun, acceptors };
+      };
+    };
+    this.actions.act(body.passages?.join() ?? body.run, () => this.actions.step("/reverts", body, about), insist);
   }
 }

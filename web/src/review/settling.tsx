@@ -6,6 +6,7 @@ import type { Settlement } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Act, Icon, IconButton } from "../ui/parts";
+import { isInField, onceDrawn } from "../ui/timing";
 import { isWholePassage, SpotCard } from "./cards";
 import { whoseWords } from "./choices";
 import type { Receipt, Settling } from "./receipts";
@@ -69,7 +70,8 @@ function Buttons({ review, card }: { review: Review; card: Card }) {
       // To the next card's words and not to its button, so that a held key settles nothing unread.
       const next = (item.nextElementSibling ?? item.previousElementSibling)?.querySelector("button");
       review.places.drop(card);
-      requestAnimationFrame(() => (next?.isConnected ? next : panel.querySelector<HTMLElement>(".settled"))?.focus());
+      if (!isInField())
+        onceDrawn(() => (next?.isConnected ? next : panel.querySelector<HTMLElement>(".settled"))?.focus());
     });
   };
   const offered = (Object.keys(BUTTONS) as Settlement[]).filter((action) => card.actions.includes(action));

@@ -9,7 +9,7 @@ import { href } from "../route";
 import { count, list, when } from "../ui/format";
 import { Act, Icon, Switch } from "../ui/parts";
 import { creditOf } from "../word/authors";
-import { AcceptedOnly, acceptorOf, Change, RunSummary, SpotCard } from "./cards";
+import { AcceptedOnly, acceptorOf, Change, Notes, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
 import { ContestedList } from "./contested";
 import { MODES, type Review, type Study } from "./review";
@@ -114,6 +114,7 @@ function Changes({
           <li key={passage.key} class={passage.reverted ? "row reverted" : "row"}>
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
               {unread.has(passage.id) && <span class="badge blue">New</span>} <Change passage={passage} />
+              <Notes passage={passage} />
               {passage.accepted_part && <AcceptedOnly {...passage.accepted_part} />}
             </button>
             {!passage.reverted &&

@@ -62,6 +62,12 @@ export class Courier {
     }
   }
 
+  /** Leaving the page now would cost nothing. */
+  get isIdle(): boolean {
+    const isSaved = (doc: LiveDocument) => doc.state.peek() === "saved";
+    return [...this.documents].every(isSaved) && !this.heads.peek().some(({ unsaved }) => unsaved);
+  }
+
   /** The texts of which this browser may have the last copy. */
   async lastCopies(): Promise<OwnVersion[]> {
     const shown = [...this.documents].flatMap((doc) => doc.lastCopies);

@@ -1,9 +1,10 @@
 // An open document: a session joined to the browser's sockets and storage, with its state as signals.
 
 import type { ChangeDesc } from "@codemirror/state";
-import { batch, signal } from "@preact/signals";
+import { batch, computed, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
+import type { Role } from "../api/types";
 import { perTab } from "../storage";
 import { warn } from "../ui/notices";
 import { Ahead, type OwnVersion } from "./ahead";
@@ -30,7 +31,9 @@ const CUT = "retract.cut.v1:";
 
 export class LiveDocument {
   readonly title = signal("");
-  readonly readOnly = signal(false);
+  readonly role = signal<Role>("own");
+  readonly trashed = signal(false);
+  readonly readOnly = computed(() => this.role.value === "view" || this.trashed.value);
   /** There is a text to show. */
   readonly ready = signal(false);
   readonly state = signal<SaveState>("connecting");
@@ -152,11 +155,11 @@ export class LiveDocument {
   private hear(message: PeerMessage): void {
     const { welcome } = message;
     const attributes = welcome ?? message.attributes;
-    if (attributes) this.title.value = attributes.title;
+    if (attributes) [this.title.value, this.trashed.value] = [attributes.title, attributes.trashed ?? false];
     if (welcome) {
       this.isWord = welcome.format === "docx";
       this.isPlain = welcome.plain ?? false;
-      this.readOnly.value = welcome.read_only;
+      this.role.value = welcome.role ?? (welcome.read_only ? "view" : "own");
       this.client.acceptStale(this.id, this.session.acceptsStale);
       void this.ahead.check();
     }

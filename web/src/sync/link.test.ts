@@ -27,6 +27,9 @@ class FakeSocket {
 let link: Link;
 let received: unknown[];
 const socket = () => FakeSocket.all.at(-1)!;
+const say = (from: FakeSocket, message: object) => from.onmessage!({ data: JSON.stringify(message) });
+const openUrls = () => FakeSocket.all.filter(({ closed }) => !closed).map(({ url }) => new URL(url).host);
+const replicasAt = (...peers: string[]) => peers.map((peer) => ({ peer, machine: peer, url: `http://${peer}` }));
 
 /** Lets the newest connection come up, and sends an edit on it. */
 function edit(): void {
@@ -38,6 +41,7 @@ function edit(): void {
 beforeEach(() => {
   vi.useFakeTimers();
   vi.stubGlobal("WebSocket", FakeSocket);
+  vi.stubGlobal("location", { protocol: "http:" });
   [FakeSocket.all, received] = [[], []];
   const client = { peers: ["http://a", "http://b", "http://c"], prefer() {} } as unknown as Client;
   link = new Link(client, "/live", { opened() {}, received: (messages) => received.push(messages), lost() {} });
@@ -53,7 +57,11 @@ test("a peer that owes an answer and says nothing is left within a quarter of a 
   edit();
   vi.advanceTimersByTime(250);
   expect(socket().url).toBe("ws://b/v1/live");
-  edit();
+  socket().onopen!();
+  say(socket(), { welcome: { peer: "b", replicas: [] } });
+  expect(openUrls()).toEqual(["b"]);
+  link.settle();
+  link.send({ edit: { n: 1, run: "r", base: "v", splices: [] } });
   vi.advanceTimersByTime(350);
   expect(socket().url).toBe("ws://b/v1/live");
   vi.advanceTimersByTime(200);
@@ -81,7 +89,6 @@ test("a peer that is overloaded is dialled again at the time that it names, and 
 });
 
 test("every replica gets its turn while each welcomes the editor and then has to be left", () => {
-  vi.stubGlobal("location", { protocol: "http:" });
   const replicas = ["a", "b", "c"].map((peer) => ({ peer, url: `http://${peer}` }));
   for (let turn = 0; turn < 5; turn++) {
     socket().onopen!();
@@ -118,7 +125,10 @@ test("a busy peer is kept for as long as it says anything", () => {
     socket().onmessage!({ data: '{"pong":{}}' });
   }
   socket().onmessage!({ data: '{"change":{"n":1,"run":"r","author":"ada","patches":[]}}' });
-  vi.advanceTimersByTime(2000);
+  for (let pings = 0; pings < 20; pings++) {
+    vi.advanceTimersByTime(100);
+    say(socket(), { pong: {} });
+  }
   expect(FakeSocket.all).toHaveLength(1);
 });
 
@@ -135,8 +145,6 @@ test("a peer that holds many unsaved edits is given longer, until they are saved
 });
 
 test("a leaving peer is kept until another has welcomed the editor, and what it says meanwhile is never shown twice", () => {
-  vi.stubGlobal("location", { protocol: "http:" });
-  const say = (from: FakeSocket, message: object) => from.onmessage!({ data: JSON.stringify(message) });
   const [old, replicas] = [socket(), ["c", "b"].map((peer) => ({ peer, url: `http://${peer}` }))];
   edit();
   say(old, { leaving: { replicas } });
@@ -153,7 +161,6 @@ test("a leaving peer is kept until another has welcomed the editor, and what it 
 });
 
 test("the editor lets itself be sent on once, and then waits for the peer that it reaches", () => {
-  vi.stubGlobal("location", { protocol: "http:" });
   for (let turn = 0; turn < 2; turn++) {
     vi.advanceTimersByTime(100);
     socket().onopen!();
@@ -164,4 +171,53 @@ test("the editor lets itself be sent on once, and then waits for the peer that i
     { url: "ws://a/v1/live", sent: [{ hello: { movable: true } }] },
     { url: "ws://c/v1/live", sent: [{ hello: { movable: false } }] },
   ]);
+});
+
+/** Lets the first connection come up, for a tab that only reads. */
+function follow(welcome: object = {}): FakeSocket {
+  socket().onopen!();
+  say(socket(), { welcome: { peer: "a", replicas: replicasAt("a", "b", "c"), ...welcome } });
+  link.settle();
+  return socket();
+}
+
+test.each([0, 1, 130, 249])("a tab that only reads tries another machine within a second of the last frame", (ms) => {
+  const replicas = [...replicasAt("a", "c"), { peer: "b", machine: "a", url: "http://b" }];
+  const old = follow({ replicas });
+  vi.advanceTimersByTime(ms);
+  say(old, { pong: {} });
+  vi.advanceTimersByTime(850);
+  expect(openUrls()).toEqual(["a", "c"]);
+});
+
+test("a silent peer that speaks before another has welcomed the tab keeps it", () => {
+  const old = follow();
+  link.send({ edit: { n: 1, run: "r", base: "v", splices: [] } });
+  vi.advanceTimersByTime(250);
+  socket().onopen!();
+  say(old, { change: { n: 1 } });
+  expect([FakeSocket.all.length, openUrls(), received.at(-1)]).toEqual([2, ["a"], [{ change: { n: 1 } }]]);
+});
+
+test("a peer that has said how late it runs is given that much longer", () => {
+  follow({ late_ms: 200 });
+  link.send({ edit: { n: 1, run: "r", base: "v", splices: [] } });
+  vi.advanceTimersByTime(1100);
+  expect(openUrls()).toEqual(["a"]);
+});
+
+test("a sick peer is left only for one that is well, and not once it has recovered", () => {
+  const old = follow();
+  say(old, { sick: { replicas: replicasAt("b", "c") } });
+  socket().onopen!();
+  link.send({ hello: { token: "t", stale: false, ...DIALECT } });
+  expect(socket().sent).toMatchObject([{ hello: { only_if_well: true, movable: false } }]);
+  say(socket(), { error: { code: "unavailable" } });
+  expect(openUrls()).toEqual(["a", "c"]);
+  say(old, { sick: { replicas: [] } });
+  expect(openUrls()).toEqual(["a"]);
+  say(old, { sick: { replicas: replicasAt("c") } });
+  socket().onopen!();
+  say(socket(), { welcome: { peer: "c", replicas: [] } });
+  expect(openUrls()).toEqual(["c"]);
 });

@@ -5,14 +5,17 @@ import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
 import type { Barrier } from "./barrier";
 import { Patience } from "./patience";
-import { discard, Frames, socketTo, Successor } from "./successor";
+import { discard, Frames, type Reason, socketTo, Successor } from "./successor";
 
-const TICK_MS = 500;
+const TICK_MS = 250;
 /** Silence is counted in ticks, not by the clock, so that a busy or sleeping tab blames no peer. */
-const PING_TICKS = 2;
-const DEAD_TICKS = 5;
+const PING_TICKS = 4;
+const QUIET_TICKS = 2;
+const DEAD_TICKS = 10;
 /** A peer may have to load or fetch a document before it can answer, and a handshake takes several round trips. */
-const SLOW_TICKS = 20;
+const SLOW_TICKS = 40;
+/** Nobody is waiting for a ping's answer, so it may take this much longer than a request's. */
+const PING_EXTRA_MS = 100;
 const PING_SOON_MS = 50;
 const MOST_BACKOFF_MS = 2000;
 /** A large request gets time for the peer's work on it. */
@@ -67,7 +70,7 @@ export class Link implements Wire {
   private ticks = 0;
   private soon?: ReturnType<typeof setTimeout>;
   /** The hello or ping that is unanswered. It is `timed` unless it may have queued behind a request. */
-  private asked?: { since: number; timed: boolean };
+  private asked?: { since: number; timed: boolean; isPing?: true };
   private retry?: ReturnType<typeof setTimeout>;
   private settled = false;
   private readonly patience = new Patience();
@@ -127,9 +130,9 @@ export class Link implements Wire {
   }
 
   /** Goes to the first of these that welcomes the tab. Until then the present peer serves it. */
-  private handOver([url, ...rest]: string[]): void {
+  private handOver([url, ...rest]: string[], reason: Reason): void {
     if (!url || !this.socket || this.successor) return;
-    const successor: Successor = new Successor(url, this.route, {
+    const successor: Successor = new Successor(url, this.route, reason, {
       greet: () => this.events.opened(),
       welcomed: (messages) => {
         this.successor = undefined;
@@ -140,17 +143,35 @@ export class Link implements Wire {
         this.read(messages);
       },
       failed: () => {
-        this.successor = undefined;
-        discard(successor.socket);
-        for (const messages of successor.held ?? []) this.events.received(messages);
-        this.handOver(rest);
+        this.dropSuccessor();
+        if (reason === "silent" && !rest.length) this.drop();
+        else this.handOver(rest, reason);
       },
     });
     this.successor = successor;
   }
 
+  private dropSuccessor(): void {
+    const { socket, held = [] } = this.successor!;
+    this.successor = undefined;
+    discard(socket);
+    for (const messages of held) this.events.received(messages);
+  }
+
+  /** The peer has been silent for too long. It keeps the tab if it speaks before one on another machine has welcomed that. */
+  private doubt(): void {
+    if (this.successor) this.dropSuccessor();
+    const next = this.peers.filter((url) => this.others.includes(url));
+    this.handOver(next.length ? next.slice(0, 2) : [this.peers[1] ?? this.peers[0]!], "silent");
+  }
+
   private read(messages: PeerMessage[]): void {
     this.quiet = 0;
+    if (this.successor?.reason === "silent") this.dropSuccessor();
+    for (const { welcome, pong } of messages) {
+      const lateMs = (welcome ?? pong)?.late_ms;
+      if (lateMs) this.patience.expect(performance.now(), lateMs);
+    }
     if (this.asked && messages.some(({ welcome, pong }) => welcome ?? pong)) {
       const took = performance.now() - this.asked.since;
       if (this.asked.timed) this.patience.measured(took);
@@ -194,7 +215,11 @@ export class Link implements Wire {
       );
     if (messages.length && !this.successor?.held?.push(messages)) this.events.received(messages);
     const homeFirst = (one: string, other: string) => +(other === this.client.home) - +(one === this.client.home);
-    for (const { leaving } of messages) if (leaving) this.handOver(this.learn(leaving.replicas).sort(homeFirst));
+    for (const { leaving, sick } of messages) {
+      if ((leaving || sick?.replicas.length === 0) && this.successor?.reason === "sick") this.dropSuccessor();
+      const fitter = leaving ?? sick;
+      if (fitter) this.handOver(this.learn(fitter.replicas).sort(homeFirst), leaving ? "leaving" : "sick");
+    }
   }
 
   /** Returns those that the tab can use. */
@@ -209,8 +234,13 @@ export class Link implements Wire {
   }
 
   private tick(): void {
-    if (++this.ticks % PING_TICKS === 0) this.ping();
-    if (this.retry || ++this.quiet <= this.mostQuiet) return;
+    this.ticks++;
+    if (this.retry) return;
+    if (++this.quiet >= QUIET_TICKS || this.ticks % PING_TICKS === 0) this.ping();
+    // What a sick peer says is held back while another is greeted, so that must not take long.
+    if (this.successor?.reason === "sick" && ++this.successor.ticks > PING_TICKS + (2 * this.patience.least) / TICK_MS)
+      this.successor.steps.failed();
+    if (this.quiet <= this.mostQuiet) return;
     if (this.socket) this.drop();
     else this.moveOn();
   }
@@ -224,8 +254,9 @@ export class Link implements Wire {
   /** Its answer shows that the peer lives, what it has not saved, and how long a round trip takes. */
   private ping(): void {
     if (this.asked || !this.settled || this.socket?.readyState !== WebSocket.OPEN) return;
-    this.asked = { since: performance.now(), timed: !this.owed };
+    this.asked = { since: performance.now(), timed: !this.owed, isPing: true };
     this.send({ ping: {} });
+    if (!this.awaiting) this.awaitFrame();
   }
 
   pingSoon(): void {
@@ -235,7 +266,10 @@ export class Link implements Wire {
   send(message: ClientMessage): void {
     if (this.socket?.readyState !== WebSocket.OPEN) return;
     if ("hello" in message) {
-      const hello = { ...message.hello, movable: !this.successor && !this.wasSentOn, home: this.client.home };
+      const reason = this.successor?.reason;
+      const movable = (!reason || reason === "silent") && !this.wasSentOn;
+      const only_if_well = reason === "sick" || undefined;
+      const hello = { ...message.hello, movable, only_if_well, home: this.client.home };
       return (this.successor?.socket ?? this.socket).send(JSON.stringify({ hello }));
     }
     const frame = JSON.stringify(message);
@@ -250,15 +284,15 @@ export class Link implements Wire {
   private awaitFrame(): void {
     clearTimeout(this.awaiting?.timer);
     this.awaiting = undefined;
-    if (!this.owed) return;
+    if (!this.owed && !this.asked?.isPing) return;
     const since = performance.now();
-    const half = (this.patience.limitHolding(since, this.unsaved) + this.owed.extra) / 2;
-    const giveUp = () => this.drop(this.patience.gaveUp(performance.now()));
+    const half = (this.patience.limitHolding(since, this.unsaved) + (this.owed?.extra ?? PING_EXTRA_MS)) / 2;
     // A script that replaces the page's clock cannot clear the timers from before.
-    const later = (step: () => void): ReturnType<typeof setTimeout> =>
-      setTimeout(() => this.awaiting === awaiting && step(), half);
+    const later = (ms: number, step: () => void): ReturnType<typeof setTimeout> =>
+      setTimeout(() => this.awaiting === awaiting && step(), ms);
+    const giveUp = () => (awaiting.timer = later(this.patience.gaveUp(performance.now()), () => this.doubt()));
     // In two halves, so that a tab that was itself held up reads what came meanwhile.
-    const awaiting = { since, timer: later(() => (awaiting.timer = later(giveUp))) };
+    const awaiting = { since, timer: later(half, () => (awaiting.timer = later(half, giveUp))) };
     this.awaiting = awaiting;
   }
 
@@ -266,10 +300,10 @@ export class Link implements Wire {
     [this.failures, this.settled, this.wasSentOn] = [0, true, false];
   }
 
-  drop(pause = 0): void {
+  drop(): void {
     if (!this.socket) return;
     this.hangUp();
-    this.moveOn(pause);
+    this.moveOn();
   }
 
   comeBack(afterMs: number): void {
@@ -296,11 +330,11 @@ export class Link implements Wire {
     return better;
   }
 
-  private moveOn(pause = 0): void {
+  private moveOn(): void {
     this.peers.push(this.peers.shift()!);
     const rounds = Math.floor(++this.failures / this.peers.length);
     // The jitter keeps a dead peer's clients from all arriving at the next one in the same instant.
-    const wait = pause + Math.min(rounds * 200, MOST_BACKOFF_MS) + Math.random() * 30;
+    const wait = Math.min(rounds * 200, MOST_BACKOFF_MS) + Math.random() * 30;
     this.retry = setTimeout(() => this.dial(), wait);
     this.events.lost();
   }

@@ -33,6 +33,11 @@ export class Patience {
     this.raise(now, silence * MARGIN);
   }
 
+  /** The peer has said how late it runs. An answer takes it two turns of its loop. */
+  expect(now: number, lateMs: number): void {
+    this.heard(now, 2 * lateMs);
+  }
+
   /** Returns how long to wait before moving: nothing at first, and then a random time, so that a crowd spreads out. */
   gaveUp(now: number): number {
     const limit = this.limit(now);

@@ -409,3 +409,12 @@ test("typing that goes on once no peer is in reach is one step that Ctrl-Z takes
   expect(script.session.undo(false)).toBe("done");
   expect(script.screen.toString()).toBe("[a]");
 });
+
+test("keys that wait for a new run do not build on its opening until that is saved", async () => {
+  const script = new Script(new Outbox()).welcome("One.", "v0");
+  await script.type(4, "!");
+  script.other("v1").hear({ opened: { n: 1, run: "unsaved" } });
+  script.session.lost();
+  script.welcome("One.", "w0", "second").openRun("r");
+  expect(script.edit).toMatchObject({ run: "r", base: "v0", splices: [{ at: 4, insert: "!" }] });
+});

@@ -461,6 +461,8 @@ export class Session implements LinkEvents {
   private get chaining(): boolean {
     const [{ outbox }, mirror] = [this, this.mirror!];
     if (this.holding) return true;
+    // The next version has the run's opening, which no other peer may ever get.
+    if (outbox.drafts.length && this.opening) return true;
     if (outbox.drafts.length && (this.recovering || outbox.mustKeepBase || !mirror.canCarryDrafts)) return true;
     if (!this.showing || !mirror.lag) return false;
     const unsent = outbox.unsent(mirror.sent.length);

@@ -1,4 +1,4 @@
-// The connection to the next replica, which is made while the one to a leaving peer still works.
+// The connection to the next replica, which is made while the one to a peer that is leaving, sick or silent stays open.
 
 import type { PeerMessage } from "../api/live";
 
@@ -23,6 +23,9 @@ export class Frames {
   }
 }
 
+/** What is the matter with the present peer. */
+export type Reason = "leaving" | "sick" | "silent";
+
 interface Steps {
   greet(): void;
   welcomed(messages: PeerMessage[]): void;
@@ -34,7 +37,15 @@ export class Successor {
   /** What the old peer has said since the hello. It waits, since the welcome goes on from the version in that. */
   held?: PeerMessage[][];
 
-  constructor(url: string, route: string, steps: Steps) {
+  /** How long it has had. */
+  ticks = 0;
+
+  constructor(
+    url: string,
+    route: string,
+    readonly reason: Reason,
+    readonly steps: Steps,
+  ) {
     const frames = new Frames();
     this.socket = socketTo(url, route);
     this.socket.onclose = () => steps.failed();

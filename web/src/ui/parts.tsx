@@ -8,7 +8,7 @@ import { messageOf } from "../api/client";
 import type { AuthorKind } from "../api/types";
 import { watch } from "./aim";
 import { hueOf } from "./format";
-import { notifyBusy, warn } from "./notices";
+import { attempt, notifyBusy, warn } from "./notices";
 
 const ICONS = {
   back: "M15 5l-7 7 7 7",
@@ -173,6 +173,25 @@ export function Dialog(props: {
         </div>
       </form>
     </dialog>
+  );
+}
+
+/** A text to take elsewhere. */
+export function Copyable({ label, text }: { label: string; text: string }) {
+  const copied = useSignal(false);
+  const copy = () => attempt(navigator.clipboard.writeText(text).then(() => (copied.value = true)));
+  return (
+    <div class="row">
+      <label class="grow">
+        {label}
+        <input readOnly value={text} onFocus={(event) => event.currentTarget.select()} />
+      </label>
+      {navigator.clipboard && (
+        <button type="button" onClick={copy}>
+          {copied.value ? "Copied" : "Copy"}
+        </button>
+      )}
+    </div>
   );
 }
 

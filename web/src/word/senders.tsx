@@ -1,5 +1,6 @@
 // Asks who sent a Word file before it is imported. Only the party that a file came from gets all of it back.
 
+import type { ComponentChildren } from "preact";
 import { shorten } from "../ui/format";
 import { Dialog } from "../ui/parts";
 
@@ -12,12 +13,13 @@ export const isWordFile = ({ name }: File) => /\.docx$/i.test(name);
 export function SenderDialog(props: {
   files: File[];
   /** Each file's sender, which is empty for one of our own. */
-  start: (senders: Map<File, string>) => void;
+  start: (form: FormData, senders: Map<File, string>) => void;
   onClose: () => void;
+  children?: ComponentChildren;
 }) {
   const { files, start, onClose } = props;
   const submit = (form: FormData) => {
-    start(new Map(form.getAll("from").map((from, index) => [files[index]!, (from as string).trim()])));
+    start(form, new Map(form.getAll("from").map((from, index) => [files[index]!, (from as string).trim()])));
     return Promise.resolve();
   };
   return (
@@ -34,6 +36,7 @@ export function SenderDialog(props: {
         A file goes back to its sender whole, with their comments. Anyone else gets it without {STRIPPED}. The comments
         in a file of your own stay internal.
       </p>
+      {props.children}
     </Dialog>
   );
 }

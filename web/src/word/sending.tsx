@@ -4,7 +4,7 @@ import type { Text } from "@codemirror/state";
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Client, messageOf } from "../api/client";
-import type { Exported, FileWarning, NamedVersion, Paragraphs, VersionList } from "../api/types";
+import type { Exported, FileWarning, NamedVersion, Paragraphs, Receipt, VersionList } from "../api/types";
 import { saveFile } from "../pages/files";
 import type { Workspace } from "../pages/workspace";
 import { OBJECT } from "../sync/changes";
@@ -16,7 +16,7 @@ import { beginsDeletedNote } from "./paragraphs";
 import { STRIPPED } from "./senders";
 
 const WORD_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
-const TO_CONFIRM = ["hidden_text", "unread_content", "unsent_base"];
+const TO_CONFIRM = ["hidden_text", "unread_content", "unsent_base", "typed_reference"];
 
 export async function exportWord(client: Client, route: string, title: string, body: object = {}): Promise<void> {
   const exported = await client.write<Exported>(`${route}/exports`, body);
@@ -61,12 +61,20 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
   const [trial, problem] = [useSignal<Exported | undefined>(undefined), useSignal("")];
   const notes = useSignal<string[]>([]);
   const fail = (error: unknown) => (problem.value = messageOf(error));
+  const listVersions = async () => {
+    versions.value = (await client.get<VersionList>(`${route}/versions`, { limit: 1000 })).versions;
+    // The last exchange may be later than an earlier version.
+    since.value ??= (!past && versions.value.find(({ to, from }) => to ?? from)?.version) || "";
+  };
+  const [party, named] = [useSignal(""), useSignal("")];
+  const nameSender = async (from: string) => {
+    warnIfUnsaved(await client.write<Receipt>(`${route}/sender`, { from }));
+    named.value = from;
+    await listVersions();
+  };
+  const sender = versions.value.at(-1)?.from;
   useEffect(() => {
-    client.get<VersionList>(`${route}/versions`, { limit: 1000 }).then((list) => {
-      versions.value = list.versions;
-      // The last exchange may be later than an earlier version.
-      since.value ??= (!past && list.versions.find(({ to, from }) => to ?? from)?.version) || "";
-    }, fail);
+    listVersions().catch(fail);
     const findNotes = async (at: string, text: Text) => (notes.value = await deletedNotes(client, route, at, text));
     if (doc.isWord) atShown(findNotes).catch(fail);
   }, [past]);
@@ -74,10 +82,12 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
     const asked = since.value;
     [trial.value, problem.value] = [undefined, ""];
     if (asked === undefined) return;
+    let isWanted = true;
     atShown((at) => client.post<Exported>(`${route}/exports`, { at, since: asked || undefined, dry_run: true })).then(
-      (reply) => asked === since.value && past === space.past.value && (trial.value = reply),
-      fail,
+      (reply) => isWanted && (trial.value = reply),
+      (error: unknown) => isWanted && fail(error),
     );
+    return () => void (isWanted = false);
   }, [since.value, past]);
   const going = comments.threads.value.filter(({ shared, detached }) => shared && (past || !detached));
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
@@ -120,12 +130,24 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
       {!doc.readOnly.value && (
         <label>
           To
-          <input name="to" maxLength={1000} autocomplete="off" placeholder="Leave empty for a copy of your own" />
+          <input
+            name="to"
+            maxLength={1000}
+            autocomplete="off"
+            placeholder="Leave empty for a copy of your own"
+            onInput={({ currentTarget }) => (party.value = currentTarget.value.trim())}
+          />
           <span class="muted">
             With a recipient, this version is recorded as sent, and their reply can be matched to it.
             {doc.isWord && ` Unless the first file came from them, they get it without ${STRIPPED}.`}
           </span>
         </label>
+      )}
+      {named.value && <p class="muted">The first file came from {shorten(named.value, 60)}.</p>}
+      {doc.isWord && party.value && party.value !== sender && (!sender || named.value) && (
+        <button type="button" class="link" onClick={() => void nameSender(party.value).catch(fail)}>
+          Record that the first file came from {shorten(party.value, 60)}
+        </button>
       )}
       <div class="offers stack" tabIndex={0}>
         {trial.value ? (

@@ -9,7 +9,7 @@ from typing import Any, TypedDict, TypeVar, Unpack
 from . import replies
 from .decoding import decode
 from .errors import ClusterBehind, Refused, RetractError
-from .run import Run
+from .run import Edit, Run, form
 from .transport import AFTER, Json, Transport
 
 # What a peer answers when it lacks a version, a run or the whole document.
@@ -30,6 +30,8 @@ class RevertOptions(TypedDict, total=False):
     """The same for single passages, by their `id`."""
     previewed: str
     """The `version` of the dry run. The reply's `moved` says if the text has changed there since."""
+    skip_report: bool
+    """Answers as soon as the revert is saved, with no report. Get that from `report`."""
 
 
 def _dated(reply: WithSpots) -> WithSpots:
@@ -131,6 +133,10 @@ class Document:
         file = {"docx": base64.b64encode(docx).decode(), "from": sender}
         return decode(replies.Imported, self._write("imports", base=base, dry_run=dry_run, **file))
 
+    def name_sender(self, sender: str) -> replies.Receipt:
+        """Says who sent the first file, if its import did not. That party gets the file back whole."""
+        return decode(replies.Receipt, self._write("sender", **{"from": sender}))
+
     def search(self, phrase: str, limit: int | None = None) -> replies.Matches:
         return decode(replies.Matches, self._get("search", q=phrase, limit=limit))
 
@@ -193,9 +199,35 @@ class Document:
             raise TypeError("add and remove take lists of names")
         return decode(replies.Shared, self._write("share", add=list(add), remove=list(remove)))
 
-    def run(self, label: str) -> Run:
-        """Opens a run. Use it in a `with` block, which closes it."""
-        opened = self._write("runs", label=label)
+    def file(self, matter: str) -> replies.Receipt:
+        """Puts the document in a matter, or moves it to another."""
+        return decode(replies.Receipt, self._write("file", matter=matter))
+
+    def trash(self, trashed: bool = True) -> replies.Receipt:
+        """Puts the document in the trash, or with `False` takes it out."""
+        return decode(replies.Receipt, self._write("trash", trashed=trashed))
+
+    def edit(
+        self,
+        label: str,
+        edits: Sequence[Edit],
+        *,
+        task: str | None = None,
+        note: str | None = None,
+        base: str | None = None,
+        renumber: bool = False,
+        again: bool = False,
+        dry_run: bool = False,
+        key: str | None = None,
+    ) -> replies.EditReply:
+        """Opens a run, makes the edits and closes it, all or nothing. A dry run writes nothing, and gives `hunks`."""
+        about: Json = {"label": label, "task": task, "note": note, "renumber": renumber or None, "again": again or None}
+        reply = self._write("edits", edits=[form(it) for it in edits], base=base, dry_run=dry_run, key=key, **about)
+        return decode(replies.EditReply, reply)
+
+    def run(self, label: str, *, task: str | None = None) -> Run:
+        """Opens a run. Use it in a `with` block, which closes it. `task` is a name that it shares with others."""
+        opened = self._write("runs", label=label, task=task)
         return Run(self._write, self.read, opened["run"], opened["version"])
 
     def runs(self, author: str | None = None) -> Iterator[replies.RunInfo]:

@@ -10,6 +10,7 @@ from typing import Literal
 SHAPES = [
     ["author", "kind"],
     ["authors", "revision"],
+    ["authors", "saved"],
     ["base", "version"],
     ["change", "run"],
     ["comment", "version"],
@@ -19,6 +20,9 @@ SHAPES = [
     ["hunks"],
     ["id", "title"],
     ["id", "version"],
+    ["matter", "members"],
+    ["matter", "name"],
+    ["matters", "next"],
     ["name", "at"],
     ["peers", "given_up"],
     ["peers", "unreachable"],
@@ -35,7 +39,10 @@ SHAPES = [
     ["safe", "uncounted"],
     ["since", "version"],
     ["sweep", "complete"],
+    ["token", "token_id"],
     ["token_id", "authors"],
+    ["tokens"],
+    ["users", "next"],
     ["version", "clause"],
     ["version", "comments"],
     ["version", "matches"],
@@ -64,11 +71,13 @@ Code = (
         "ambiguous",
         "run_closed",
         "run_reverted",
+        "taken_back",
         "missing_changes",
         "key_reused",
         "conflict",
         "read_only",
         "unknown_base",
+        "trashed",
         "too_large",
         "unsupported_file",
         "rate_limited",
@@ -109,6 +118,7 @@ NotReady = Literal["joining", "cut_off", "disk_failed", "draining", "left", "twi
 Part = Literal["body", "footnote", "endnote", "header", "footer"] | str
 PeerDoubt = Literal["joining", "alone", "reading_disk", "counting_copies", "other_roster"] | str
 Review = Literal["accepted", "taken_back", "open"] | str
+Role = Literal["view", "edit", "own"] | str
 Settlement = Literal["leave", "remove", "restore", "keep"] | str
 Sickness = Literal["cut_off", "busy_processor", "slow_disk", "bad_link"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
@@ -170,6 +180,7 @@ class Access:
     initial: list[str] | None
     changes: list[AccessChange]
     next: str | None
+    matters: list[str]
 
 
 @dataclass(frozen=True)
@@ -245,6 +256,8 @@ class PeerStatus:
     machine: str
     office: str
     url: str
+    cores: int
+    usable_cores: int
     up: bool
     draining: bool
     laptop: bool
@@ -379,6 +392,9 @@ class Doc:
     version: str
     replicas: list[Replica]
     authors: list[str] | None
+    matters: list[str]
+    role: Role
+    trashed: bool
     lost_changes: bool
     format: DocFormat
     others_unknown: bool
@@ -404,6 +420,7 @@ class RunInfo:
     kind: AuthorKind
     untracked: bool
     label: str
+    task: str | None
     first: str | None
     last: str | None
     edits: int
@@ -447,6 +464,7 @@ class DocSummary:
     title: str
     updated_ms: int
     restricted: bool
+    active_ms: int | None
 
 
 @dataclass(frozen=True)
@@ -467,6 +485,16 @@ class Draining:
 
 
 @dataclass(frozen=True)
+class Skipped:
+    """A match that `all` has left as it is."""
+
+    edit: int
+    at: int
+    text: str
+    reverted_by: Signed
+
+
+@dataclass(frozen=True)
 class EditReply:
     change: str
     run: str
@@ -475,12 +503,15 @@ class EditReply:
     changed: bool
     repeated: bool
     adjusted: bool
+    hunks: list[Hunk]
     in_base: bool
     kept: list[str]
     left: list[Writer]
+    matches: int | None
     restyled: bool
     revert: str | None
     reverted_by: list[Signed]
+    skipped: list[Skipped]
     undone: bool
     warnings: list[FileWarning]
 
@@ -551,10 +582,30 @@ class Exported:
 
 
 @dataclass(frozen=True)
+class FoundDoc:
+    id: str
+    title: str
+    version: str
+    total: int
+    matches: list[Excerpt]
+
+
+@dataclass(frozen=True)
+class Findings:
+    """The documents whose present text has a phrase, the latest changed first."""
+
+    docs: list[FoundDoc]
+    next: str | None
+    unreachable: list[str]
+    whole: bool
+
+
+@dataclass(frozen=True)
 class Health:
     ready: bool
     peers: int
     reason: NotReady | None
+    sign_in: bool
 
 
 @dataclass(frozen=True)
@@ -594,6 +645,63 @@ class Matches:
 
 
 @dataclass(frozen=True)
+class Wall:
+    author: str
+    walled: bool
+    reason: str
+    by: str
+    time_ms: int
+
+
+@dataclass(frozen=True)
+class MatterChange:
+    by: str
+    time_ms: int
+    members: dict[str, Role]
+    removed: list[str]
+    wall: Wall | None
+
+
+@dataclass(frozen=True)
+class Matter:
+    matter: str
+    name: str
+    client: str
+    role: Role
+    creator: str
+    created_ms: int
+    members: dict[str, Role]
+    walls: list[Wall]
+    history: list[MatterChange]
+
+
+@dataclass(frozen=True)
+class MatterSummary:
+    matter: str
+    name: str
+    client: str
+    role: Role
+    created_ms: int
+
+
+@dataclass(frozen=True)
+class MatterList:
+    matters: list[MatterSummary]
+    next: str | None
+
+
+@dataclass(frozen=True)
+class MatterSaved:
+    """The reply to making a matter, or to changing its members."""
+
+    matter: str
+    members: dict[str, Role]
+    unknown: list[str]
+    saved: bool
+    unconfirmed: list[str]
+
+
+@dataclass(frozen=True)
 class Me:
     """What the caller's token allows, and which peer answered."""
 
@@ -603,9 +711,13 @@ class Me:
     expires_ms: int | None
     read_only: bool
     docs: list[str] | None
+    groups: list[str]
+    for_: str | None
     peer: str
     machine: str
     cut_off: bool
+    matter: str | None
+    signed_in: bool
 
 
 @dataclass(frozen=True)
@@ -738,6 +850,7 @@ class Passage:
     section: str | None
     reverted: bool
     review: Review
+    notes: list[str]
     own: list[Extent]
     contested: bool
     accepted_by: str | None
@@ -814,11 +927,56 @@ class Places:
 
 
 @dataclass(frozen=True)
+class QueuedRun:
+    run: str
+    author: str
+    kind: AuthorKind
+    untracked: bool
+    label: str
+    task: str | None
+    first: str | None
+    last: str | None
+    edits: int
+    inserted: int
+    deleted: int
+    open: bool
+    reverted: bool
+    reverted_by: list[Signed]
+    review: Review
+    automatic: bool
+    started_ms: int
+    closed_ms: int | None
+    outside: str | None
+    doc: str
+    title: str
+
+
+@dataclass(frozen=True)
+class Queue:
+    """The runs of agents and outsiders whose `review` is `open`, the newest first."""
+
+    runs: list[QueuedRun]
+    next: str | None
+    total: int
+    unreachable: list[str]
+    whole: bool
+
+
+@dataclass(frozen=True)
 class Receipt:
     """The reply to a write that has nothing else to tell."""
 
     version: str
     saved: bool
+
+
+@dataclass(frozen=True)
+class Recorded:
+    """The reply to a wall, a disabling or a release."""
+
+    authors: list[str]
+    saved: bool
+    unconfirmed: list[str]
 
 
 @dataclass(frozen=True)
@@ -1046,6 +1204,43 @@ class Sweep:
 @dataclass(frozen=True)
 class TokenChecked:
     revoked: bool
+
+
+@dataclass(frozen=True)
+class TokenCreated:
+    token: str
+    token_id: str
+    author: str
+    expires_ms: int
+    saved: bool
+    unconfirmed: list[str]
+
+
+@dataclass(frozen=True)
+class AgentToken:
+    token_id: str
+    author: str
+    issued_ms: int
+    expires_ms: int
+    matter: str | None
+
+
+@dataclass(frozen=True)
+class TokenList:
+    tokens: list[AgentToken]
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    disabled: bool
+    first_signed_in_ms: int | None
+
+
+@dataclass(frozen=True)
+class UserList:
+    users: list[User]
+    next: str | None
 
 
 @dataclass(frozen=True)

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use retract_api::AuthorKind;
-use retract_api::live::{Change, Cursor, PeerMessage};
+use retract_api::live::{Change, Cursor, LiveStep, PeerMessage};
 use retract_client::Result;
+use retract_client::live::Session;
 
 use super::corpus::clauses;
 use super::results::{Count, Wait};
@@ -37,6 +38,8 @@ struct Unsaved {
     answered_us: Option<u64>,
     /// The change's name, once any peer has given it.
     id: Option<String>,
+    /// What was added to its offsets.
+    origin: isize,
 }
 
 /// The text that an editor drew after its last key, and on which the next is typed.
@@ -74,6 +77,10 @@ pub(super) struct Author {
     origin: isize,
     unsaved: VecDeque<Unsaved>,
     last_saved: Option<String>,
+    /// The version at which the run was opened, which was saved with it.
+    opened_at: String,
+    /// The origin in the text of the last saved edit, or else at that version.
+    saved_origin: isize,
 }
 
 /// What an author leaves behind.
@@ -103,6 +110,8 @@ impl Author {
             origin: 0,
             unsaved: VecDeque::new(),
             last_saved: None,
+            opened_at: String::new(),
+            saved_origin: 0,
         }
     }
 
@@ -149,6 +158,8 @@ impl Author {
                 self.visit.waits().begin_run(run.clone(), Wait::of_edit(self.script.kind));
                 (self.run, self.screen, self.last_saved, self.is_behind) = (Some(run), None, None, false);
                 self.role.begin(&self.visit.bench);
+                self.opened_at.clone_from(&self.socket.version);
+                self.saved_origin = self.role.origin(&self.socket.clause.range);
                 while self.hear(0).await {}
                 Ok(())
             }
@@ -216,7 +227,7 @@ impl Author {
         self.cursor = caret.map(|caret| (sent_us + CURSOR_REST_US, caret));
         self.visit.waits().edits_due(run, dues_us);
         let n = self.socket.session.edit_at(base, splices).await?;
-        self.unsaved.push_back(Unsaved { n, due_us, sent_us, answered_us: None, id: None });
+        self.unsaved.push_back(Unsaved { n, due_us, sent_us, answered_us: None, id: None, origin: self.origin });
         Ok(())
     }
 
@@ -235,7 +246,14 @@ impl Author {
     }
 
     async fn hear(&mut self, deadline_us: u64) -> bool {
-        let Some((message, at_us)) = self.socket.next(deadline_us).await else { return false };
+        let saved = (self.last_saved.as_deref().unwrap_or(&self.opened_at), self.saved_origin);
+        let mend = |session: &mut Session| {
+            // A lawyer's keys need the agent's tokens too.
+            if !matches!(self.role, Role::Lawyer(..)) {
+                self.origin = retype(session, &mut self.unsaved, saved).unwrap_or(self.origin);
+            }
+        };
+        let Some((message, at_us)) = self.socket.next(deadline_us, mend).await else { return false };
         match message {
             PeerMessage::Change(Change { n: Some(n), id, .. }) => self.answered(n, id, at_us),
             PeerMessage::Change(_) => self.screen.iter_mut().for_each(|screen| screen.unseen += 1),
@@ -270,7 +288,7 @@ impl Author {
 
     fn saved(&mut self, n: u64, at_us: u64) {
         while let Some(edit) = self.unsaved.pop_front_if(|unsaved| unsaved.n <= n) {
-            self.last_saved = edit.id;
+            (self.last_saved, self.saved_origin) = (edit.id, edit.origin);
             let run = self.run.as_ref().expect("a run ends only when its edits are saved");
             self.visit.waits().edit_saved(run, self.socket.replica, at_us);
             let mut results = self.visit.bench.results();
@@ -282,4 +300,23 @@ impl Author {
             }
         }
     }
+}
+
+/// As the editor does, makes anew the edits that build on a change which a crash has taken from every replica. They go on top of
+/// the author's edit before them, or else of `saved`, which is a version and the origin there. Gives their new origin.
+fn retype(session: &mut Session, unsaved: &mut VecDeque<Unsaved>, saved: (&str, isize)) -> Option<isize> {
+    let first = session.stranded()?;
+    let (base, origin) = match unsaved.iter().rfind(|edit| edit.n < first) {
+        Some(before) => (before.id.clone()?, before.origin),
+        None => (saved.0.to_owned(), saved.1),
+    };
+    session.rebase(&base, |n, steps| {
+        let edit = unsaved.iter_mut().find(|edit| edit.n == n).expect("an edit is kept until it is saved");
+        let shift = origin - std::mem::replace(&mut edit.origin, origin);
+        for step in steps {
+            let LiveStep::Splice(splice) = step else { unreachable!("an author moves nothing") };
+            splice.at = splice.at.strict_add_signed(shift as i32);
+        }
+    });
+    Some(origin)
 }

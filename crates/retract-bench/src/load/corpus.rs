@@ -209,7 +209,7 @@ pub(super) async fn write_run(
     Ok((text, run))
 }
 
-fn contract(parts: usize, prose: &Prose, rng: &mut Rng) -> String {
+pub(super) fn contract(parts: usize, prose: &Prose, rng: &mut Rng) -> String {
     let (mut text, mut place) = (String::from("# Agreement\n"), prose.anywhere(rng));
     for clause in 0..parts * CLAUSES_PER_PART {
         text += &format!("{HEADING}{}\n", clause + 1);

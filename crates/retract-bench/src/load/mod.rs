@@ -7,6 +7,7 @@
 mod agree;
 mod author;
 mod corpus;
+mod engine;
 mod firm;
 mod plan;
 mod prose;
@@ -32,6 +33,7 @@ use retract_client::Client;
 
 pub use agree::{AgreeOptions, agree};
 pub use corpus::{CreateOptions, create};
+pub use engine::{EngineOptions, engine};
 pub use results::Results;
 pub use sweep::{SweepOptions, sweep};
 #[cfg(target_os = "linux")]
@@ -94,7 +96,7 @@ pub struct Options {
     /// Agents send each token without waiting for the last one's answer, so their base grows old under load.
     #[arg(long)]
     pub pipeline: bool,
-    // Shows what a second replica nearby gains: a median save of 18 ms against 94 (docs/scale.md). Off because it says
+    // Shows what a second replica nearby gains: a median save of 18 ms against 94 (journal/figures/scale.md). Off because it says
     // nothing with one office. Turn it on with several. See journal/placement.md.
     /// Asks the cluster for its offices, and reports apart the saves at a replica whose office has another.
     #[arg(long)]
@@ -104,6 +106,11 @@ pub struct Options {
     /// With real contracts, people do not ask for exact answers.
     #[arg(long)]
     pub inexact: bool,
+    // Times a revert as releases without `skip_report` were timed. Off because that hides when it was saved. Turn it on to
+    // compare with those. See journal/quick-reverts.md.
+    /// Reviewers get each revert's report with its receipt, so both of its waits include that.
+    #[arg(long)]
+    pub one_call: bool,
     /// Where to write the histograms, for `merge`.
     #[arg(long)]
     pub out: Option<PathBuf>,

@@ -13,10 +13,16 @@ use crate::clock::SECOND_US;
 /// A failure is recorded as this wait, an hour, so that it counts in every percentile.
 pub(super) const NEVER_US: u64 = 3_600 * SECOND_US;
 const NOTES: usize = 4;
+/// The slowest reverts whose course is stored, and those that are printed.
+const KEPT_COURSES: usize = 1_000;
+const SHOWN_COURSES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Wait {
+    /// This and the waits of edits and undos leave out those near a lost connection.
     Revert,
+    /// Any revert, and its reviewer has the report.
+    RevertReported,
     Keystroke,
     AgentEdit,
     Preview,
@@ -24,9 +30,19 @@ pub(super) enum Wait {
     Open,
     /// In a document that had just lost a connection to a replica.
     RevertAfterLoss,
+    UndoAfterLoss,
     EditAfterLoss,
+    /// Near a lost connection or not.
+    EveryRevert,
+    EveryKeystroke,
     KeystrokeDuringRevert,
+    /// From when its reviewer asked, which is late if the run's edits were.
+    SinceAsked,
     RevertSaved,
+    /// A revert is shown on so many of its document's live connections.
+    ShownOnHalf,
+    ShownOnNineTenths,
+    ShownOnAll,
     EditSent,
     EditAnswered,
     EditSaved,
@@ -44,6 +60,11 @@ impl Wait {
         if kind == AuthorKind::Agent { Self::AgentEdit } else { Self::Keystroke }
     }
 
+    /// Of a revert or an undo.
+    pub fn after_loss(self) -> Self {
+        if self == Self::Undo { Self::UndoAfterLoss } else { Self::RevertAfterLoss }
+    }
+
     pub fn of_rank(rank: usize) -> Self {
         match rank {
             0 => Self::InBusiest,
@@ -56,15 +77,23 @@ impl Wait {
     fn label(self) -> &'static str {
         match self {
             Self::Revert => "revert, saved and shown",
+            Self::RevertReported => "revert, with its report too",
             Self::Keystroke => "keystroke, saved and shown",
             Self::AgentEdit => "agent's edit, saved and shown",
             Self::Preview => "preview",
             Self::Undo => "undo, saved and shown",
             Self::Open => "open a document",
             Self::RevertAfterLoss => "revert near a lost replica",
+            Self::UndoAfterLoss => "undo near a lost replica",
             Self::EditAfterLoss => "edit near a lost replica",
+            Self::EveryRevert => "every revert",
+            Self::EveryKeystroke => "every keystroke",
+            Self::SinceAsked => "  part: revert since asked",
             Self::KeystrokeDuringRevert => "  part: keystroke in a revert",
             Self::RevertSaved => "  part: revert saved",
+            Self::ShownOnHalf => "  part: revert shown to half",
+            Self::ShownOnNineTenths => "  part: revert shown to 90%",
+            Self::ShownOnAll => "  part: revert shown to all",
             Self::EditSent => "  part: edit sent",
             Self::EditAnswered => "  part: edit answered",
             Self::EditSaved => "  part: edit saved",
@@ -134,6 +163,34 @@ impl Waits {
     }
 }
 
+/// The course of one revert that succeeded. Its times count from when it was due.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Course {
+    pub due_us: u64,
+    pub doc: String,
+    pub rank: usize,
+    /// The replica that was asked, and when. A slow preview makes that late.
+    pub asked: (String, u64),
+    pub saved_us: u64,
+    /// When the last client of each replica showed it.
+    pub shown_us: BTreeMap<String, u64>,
+}
+
+impl Course {
+    fn wait_us(&self) -> u64 {
+        self.shown_us.values().copied().fold(self.saved_us, u64::max)
+    }
+}
+
+impl fmt::Display for Course {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { due_us, doc, rank, asked: (url, asked_us), .. }, ms) = (self, |us: u64| us as f64 / 1e3);
+        write!(f, "due at {:.3} in {doc} (rank {rank}): asked of {url} after {:.1}", ms(*due_us) / 1e3, ms(*asked_us))?;
+        let shown: Vec<_> = self.shown_us.values().map(|&us| format!("{:.1}", ms(us))).collect();
+        write!(f, ", saved {:.1}, shown {}", ms(self.saved_us), shown.join(" "))
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Results {
     from_us: u64,
@@ -147,6 +204,8 @@ pub struct Results {
     slow_documents: BTreeMap<usize, u64>,
     /// When the last edit that took over five seconds was saved and shown. After a heal, the replicas agreed then.
     caught_up_us: u64,
+    /// The slowest first.
+    reverts: Vec<Course>,
     /// A few examples of what was counted.
     notes: BTreeMap<Count, Vec<String>>,
 }
@@ -183,6 +242,18 @@ impl Results {
         }
     }
 
+    pub(super) fn keep(&mut self, course: Course) {
+        if self.measures(course.due_us) {
+            self.keep_slowest([course]);
+        }
+    }
+
+    fn keep_slowest(&mut self, courses: impl IntoIterator<Item = Course>) {
+        self.reverts.extend(courses);
+        self.reverts.sort_by_key(|course| std::cmp::Reverse(course.wait_us()));
+        self.reverts.truncate(KEPT_COURSES);
+    }
+
     /// Counts what was due and never sent.
     pub(super) fn fail_all(&mut self, script: Script) {
         let kind = script.kind;
@@ -190,11 +261,13 @@ impl Results {
     }
 
     pub(super) fn fail(&mut self, kind: AuthorKind, due_us: u64, step: Step) {
-        match step {
-            Step::Edit(_) => self.record(Wait::of_edit(kind), due_us, None),
-            Step::Revert => self.record(Wait::Revert, due_us, None),
-            Step::NewRun => {}
-        }
+        let waits: &[Wait] = match step {
+            Step::Edit(_) if kind == AuthorKind::Agent => &[Wait::AgentEdit],
+            Step::Edit(_) => &[Wait::Keystroke, Wait::EveryKeystroke],
+            Step::Revert => &[Wait::Revert, Wait::EveryRevert],
+            Step::NewRun => &[],
+        };
+        waits.iter().for_each(|&wait| self.record(wait, due_us, None));
     }
 
     pub(super) fn count(&mut self, count: Count) {
@@ -225,6 +298,7 @@ impl Results {
         merge(&mut self.counts, other.counts, |into, from| *into += from);
         merge(&mut self.slow_peers, other.slow_peers, |into, from| *into += from);
         merge(&mut self.slow_documents, other.slow_documents, |into, from| *into += from);
+        self.keep_slowest(other.reverts);
         for (count, notes) in other.notes {
             notes.into_iter().for_each(|note| self.note(count, note));
         }
@@ -240,8 +314,12 @@ impl Results {
         self.waits.values().map(Waits::failures).sum()
     }
 
+    fn reviews(&self, kind: Wait) -> u64 {
+        [kind, kind.after_loss()].iter().filter_map(|wait| self.waits.get(wait)).map(|waits| waits.0.len()).sum()
+    }
+
     pub fn undos(&self) -> u64 {
-        self.waits.get(&Wait::Undo).map_or(0, |waits| waits.0.len())
+        self.reviews(Wait::Undo)
     }
 
     pub fn report_entries(&self) -> u64 {
@@ -249,8 +327,7 @@ impl Results {
     }
 
     pub fn reverts(&self) -> u64 {
-        let count = |wait| self.waits.get(&wait).map_or(0, |waits| waits.0.len());
-        count(Wait::Revert) + count(Wait::RevertAfterLoss)
+        self.reviews(Wait::Revert)
     }
 }
 
@@ -281,6 +358,7 @@ impl fmt::Display for Results {
             writeln!(f, "slow edits by the last peer to answer: {:?}", most(&self.slow_peers))?;
             writeln!(f, "slow edits by the document's rank: {:?}", most(&self.slow_documents))?;
         }
+        self.reverts.iter().take(SHOWN_COURSES).try_for_each(|course| writeln!(f, "a slow revert, {course}"))?;
         if self.caught_up_us > 0 {
             writeln!(f, "the last edit that took over 5 s was done at {:.2}", self.caught_up_us as f64 / 1e6)?;
         }
@@ -318,5 +396,12 @@ mod tests {
         }
         assert_eq!((total.reverts(), total.failures()), (200, 3));
         assert_eq!([0.5, 0.99].map(|it| total.waits[&Wait::Revert].quantile(it)), ["2.0", "never"]);
+    }
+
+    #[test]
+    fn an_undo_near_a_lost_replica_counts_as_an_undo() {
+        let mut results = Results::measuring(0, SECOND_US);
+        results.record(Wait::Undo.after_loss(), 0, Some(2_000));
+        assert_eq!((results.reverts(), results.undos()), (0, 1));
     }
 }

@@ -55,13 +55,26 @@ impl Review {
 
     async fn revert(&self, previewed: Option<String>) -> Option<RevertReply> {
         sleep_until(self.due_us).await;
+        self.visit.waits().revert_asked(&self.run, self.replica);
         let run = Some(self.run.clone());
         let request = RevertRequest { key: run.clone(), run, previewed, ..RevertRequest::default() };
-        let reply = self.flip(|| self.doc.revert(request.clone()), State::Reverted).await?;
+        let skip_report = !self.visit.bench.options.one_call;
+        let saving = || self.doc.revert(RevertRequest { skip_report, ..request.clone() });
+        let mut reply = self.flip(saving, State::Reverted).await?;
+        self.visit.bench.results().record(Wait::RevertSaved, self.due_us, Some(now_us()));
+        if skip_report {
+            let reported = self.ask(|| self.doc.revert(request.clone()), |reply| reply.saved).await;
+            reply = reported.or_else(|| self.fail_report())?;
+        }
+        self.visit.waits().revert_reported(&self.run, self.due_us, now_us());
         let mut results = self.visit.bench.results();
-        results.record(Wait::RevertSaved, self.due_us, Some(now_us()));
         results.count_by(Count::ReportEntries, (reply.kept.len() + reply.check.len()) as u64);
         Some(reply)
+    }
+
+    fn fail_report(&self) -> Option<RevertReply> {
+        self.visit.bench.results().record(Wait::RevertReported, self.due_us, None);
+        None
     }
 
     async fn flip<F: Future<Output = Result<RevertReply>>>(

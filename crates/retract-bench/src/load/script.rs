@@ -194,7 +194,10 @@ pub(super) struct Pen {
 
 impl Pen {
     pub fn new(text: &str, prose: Arc<Prose>) -> Self {
-        let mut rng = Rng::new();
+        Self::with_rng(text, prose, Rng::new())
+    }
+
+    pub fn with_rng(text: &str, prose: Arc<Prose>, mut rng: Rng) -> Self {
         Self { text: text.chars().collect(), place: prose.anywhere(&mut rng), prose, caret: 0, queued: Vec::new(), rng }
     }
 

@@ -41,8 +41,10 @@ pub(super) struct Socket {
     visit: Arc<Visit>,
     pub session: Session,
     pub replica: usize,
-    /// Its number among those who are waited for. A welcome does not say which edits it holds, so a move ends that.
+    /// Its number among those who are waited for.
     witness: Option<usize>,
+    /// A welcome does not say which edits it holds, so after a move only reverts wait for it.
+    has_moved: bool,
     /// The peer's version. Empty within a row of changes, whose rest has come in the same frame.
     pub version: String,
     /// Which clause it mirrors, and that at this version.
@@ -65,8 +67,9 @@ impl Socket {
             unreachable!("a session begins with its welcome")
         };
         let (Welcome { version, text, .. }, clause) = (*welcome, Clause::default());
-        let mut socket = Self { visit: visit.clone(), session, replica, witness, version, number: None, clause };
-        if socket.session.url() != visit.replicas[replica] {
+        let visit = visit.clone();
+        let mut socket = Self { visit, session, replica, witness, has_moved: false, version, number: None, clause };
+        if socket.session.url() != socket.visit.replicas[replica] {
             socket.note_move(&"it gave no welcome");
         }
         Ok((socket, text.unwrap_or_default()))
@@ -79,22 +82,28 @@ impl Socket {
         (self.number, self.clause) = (Some(number), Clause { range: offsets(text, bytes), text: words });
     }
 
-    /// The next message and when it came, or nothing by `until_us`.
-    pub async fn next(&mut self, until_us: u64) -> Option<(PeerMessage, u64)> {
+    /// The next message and when it came, or nothing by `until_us`. After an error, `mend` comes before the next replica.
+    pub async fn next(&mut self, until_us: u64, mut mend: impl FnMut(&mut Session)) -> Option<(PeerMessage, u64)> {
         let until = instant(until_us.min(self.visit.deadline_us + SECOND_US)).into();
         let (message, at_us) = loop {
             match self.session.next(until).await {
                 Ok(heard) => break heard.map(|(message, at)| (message, micros_at(at)))?,
-                Err(error) => self.get_over(error).await,
+                Err(error) => {
+                    mend(&mut self.session);
+                    self.get_over(error).await;
+                }
             }
         };
-        if let Some(witness) = self.witness {
+        if let Some(witness) = self.witness.filter(|_| !self.has_moved || matches!(message, PeerMessage::Revert(_))) {
             self.visit.witness(witness, &message, at_us);
         }
         let (version, patches) = match &message {
             PeerMessage::Change(change) => (&change.version, &change.patches),
             PeerMessage::Welcome(welcome) => {
                 self.note_move(&self.session.why_moved().map_or(String::new(), ToString::to_string));
+                if let Some(witness) = self.witness {
+                    self.visit.welcomed(witness, self.session.url(), &welcome.version);
+                }
                 if let (Some(text), Some(number)) = (&welcome.text, self.number) {
                     self.mirror(text, number, self.clause.text.is_some());
                 }
@@ -108,7 +117,8 @@ impl Socket {
     }
 
     fn note_move(&mut self, why: &dyn std::fmt::Display) {
-        self.visit.lose(self.replica, self.witness.take(), why);
+        self.has_moved = true;
+        self.visit.lose(self.replica, self.witness, why);
         self.replica = self.visit.replicas.iter().position(|url| url == self.session.url()).unwrap_or(self.replica);
     }
 
@@ -126,6 +136,6 @@ impl Socket {
 
     /// Reads a connection that has nothing more to send, until the task is stopped or the visit's time is up.
     pub async fn watch(mut self) {
-        while self.next(u64::MAX).await.is_some() {}
+        while self.next(u64::MAX, |_| ()).await.is_some() {}
     }
 }

@@ -5,8 +5,8 @@ use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use futures_util::future::join_all;
-use retract_api::AuthorKind;
 use retract_api::live::PeerMessage;
+use retract_api::{AuthorKind, Run};
 use retract_client::{Client, Doc};
 use tokio::task::JoinSet;
 
@@ -17,7 +17,7 @@ use super::results::{Count, Wait};
 use super::role::{Desk, Role};
 use super::script::{Pen, Script};
 use super::socket::Socket;
-use super::waits::{MOST_REPLICAS, MOST_WITNESSES, Waits};
+use super::waits::{MOST_REPLICAS, MOST_WITNESSES, Unshown, Waits};
 use crate::clock::{SECOND_US, now_us, sleep_ms, sleep_until};
 
 /// A document is opened this long before the first edit is due.
@@ -77,6 +77,30 @@ impl Visit {
         self.waits().lose(witness);
     }
 
+    /// No notice comes for a revert that is in a welcome, so the witness's new peer is asked for those that it lacked.
+    pub fn welcomed(self: &Arc<Self>, witness: usize, url: &str, version: &str) {
+        for unshown in self.waits().unshown(witness) {
+            let path = format!("docs/{}/runs/{}?after={version}", self.id, unshown.run);
+            tokio::spawn(self.clone().ask_after(unshown, witness, url.to_owned(), path));
+        }
+    }
+
+    async fn ask_after(self: Arc<Self>, unshown: Unshown, witness: usize, url: String, path: String) {
+        while now_us() < self.deadline_us {
+            let run = self.bench.http.get::<Run>(&url, &path).await;
+            {
+                let mut waits = self.waits();
+                match run {
+                    _ if !waits.unshown(witness).contains(&unshown) => return,
+                    Ok(run) if run.reverted != unshown.is_reverted => return,
+                    Ok(_) => return waits.revert_heard(&unshown.run, Some(witness), now_us()),
+                    Err(_) => {}
+                }
+            }
+            sleep_ms(20).await;
+        }
+    }
+
     pub fn witness(&self, witness: usize, message: &PeerMessage, at_us: u64) {
         match message {
             PeerMessage::Change(change) if !change.patches.is_empty() => {
@@ -130,7 +154,7 @@ pub(super) async fn visit(bench: Arc<Bench>, mut document: Document, seats: Vec<
         replicas: document.replicas.clone(),
         before: document.text.take().map_or_else(OnceLock::new, OnceLock::from),
         deadline_us: seats.iter().map(|seat| seat.script.until_us()).max().unwrap_or(0) + GRACE_US,
-        waits: Mutex::new(Waits::new(bench.clone(), document.rank, document.replicas.clone(), witnesses)),
+        waits: Mutex::new(Waits::new(bench.clone(), &document, witnesses)),
         witnesses,
         reviews: Mutex::default(),
         bench,

@@ -195,7 +195,7 @@ impl Agent {
     /// False for a write that is not saved.
     async fn try_once(&self, how: (Form, Manners), url: &str, word: u32, is_resent: bool) -> Result<bool, Failure> {
         let Self { name, http, client, doc, run, .. } = self;
-        let quote = Edit::Quote(Quote { find: name.clone(), replace: format!("w{word} {name}"), clause: None });
+        let quote = Edit::Quote(Quote::new(name.clone(), format!("w{word} {name}")));
         let (run, key) = (Some(run.clone()), Some(word.to_string()));
         let edit = EditRequest { edits: vec![quote], run, key, ..EditRequest::default() };
         let failure = |error| match error {

@@ -5,6 +5,34 @@
 //! agents pipeline their edits on the live socket, and watchers mirror the text from it. In documents of `prose` they write
 //! words in place of marks, and also paste, move, settle and share. An auditor asks for `claims`, revokes `tokens` and
 //! makes `sweeps`.
+//!
+//! Each document starts with 120 characters, and has three agents and two people writing all over it from different
+//! peers. Every character that they write is a code point that occurs nowhere else in the document, so each character
+//! of any text names the edit that wrote it.
+//!
+//! | Who | Does |
+//! | --- | --- |
+//! | Writers | Insert, delete and replace, in both offset units, on an old `base`. They build on unsaved edits, move between peers within a run, and send one edit in 20 to two peers at once. A fifth of the requests go to any peer, replica or not. |
+//! | One of the agents | Pipelines its edits on the live socket, each on its last one alone. It hangs up with edits on their way, and sends the unsaved ones again on another peer. |
+//! | Watchers | Mirror the text from the live socket, in both units, sparse or not, and keep moving between peers with `since`. A document has 2, or one time in twelve 36. Some stay connected to the end. |
+//! | Reviewers | Revert by `run`, `through`, `include_unseen` and span, a third of the time while the run is still being written. They revert in pairs, undo in pairs, race an undo against a revert, and undo undos. |
+//! | Readers | Read from any replica throughout, also documents that nobody writes in any more, and from a stopped peer the moment that it is back. At the end they fetch the text, the runs and every report from every replica. |
+//! | `--claims` | Asks every peer for its status, a list and an unknown ID every 0.4 s, and notes `in_touch` in every read. It keeps creating documents, sweeps agents who wrote in up to three, and revokes tokens. The latest revoked token is always waiting at a paused or starting peer. |
+//! | `--heavy N` | Adds 4,000 operations a second that leave no text, at each of three replicas of N documents. A cut of 13 s then leaves backlogs that travel as snapshots. |
+//! | `--long` | Types 3 million operations into one document. Then an agent makes 2,000 edits among 80,000 by six people, and two reviewers revert it, undo that and revert again while the people go on. |
+//!
+//! ## Prose
+//!
+//! Marks are not letters, so the rules about words never apply to them. `--prose N` adds N documents at a time of 30
+//! sentences, one to a line. Their words, such as `bakitox`, are each written once, and stand for marks.
+//!
+//! | Who | Does |
+//! | --- | --- |
+//! | Three people, one of them on the live socket | Type and overwrite words key by key, delete words, paste sentences, paste two lines over themselves with a change, drag lines, and cut and paste them. Over HTTP they also press Ctrl-Z, and take in others' edits between a cut and its paste. |
+//! | Two agents | The same in whole words, also by quote and as a whole text |
+//! | Reviewers | Revert and undo as above, people's runs too, also by author and by passage, and one time in twelve with `keep` or `original`. They settle places with every action. At the end they take four runs back on one replica and undo that on another. |
+//! | Two hosts | Admit guests and remove them, at once. After each removal they write a word on top of it. |
+//! | Guests | Read, open runs and watch on the live socket, on any peer, until well after their removal, and on a peer the moment that it is back |
 
 mod churn;
 mod claims;

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use retract_api::live::{ClientMessage, Cursor, Hello, LiveStep, Open, PeerMessage, Welcome};
-use tokio::time::timeout_at;
 
 use super::{Patience, Session};
 use crate::{Error, Result};
@@ -42,6 +41,7 @@ impl Mirror {
             _ if self.hello.write_only => return,
             // The session deals with these.
             PeerMessage::Error(_) | PeerMessage::Elsewhere(_) | PeerMessage::Leaving(_) => return,
+            PeerMessage::Sick(_) | PeerMessage::Slow(_) | PeerMessage::Pong { .. } => return,
             PeerMessage::Welcome(welcome) => self.version.clone_from(&welcome.version),
             PeerMessage::Change(change) => self.version.clone_from(&change.version),
             _ => {}
@@ -52,15 +52,14 @@ impl Mirror {
 
 impl Session {
     /// The next message and when it came, or nothing by `until`. After a move it is a welcome, which has the patches
-    /// since the last message or else the whole text. A silent peer is seen out also past `until`.
+    /// since the last message or else the whole text. A move from a silent peer can outlast `until`.
     pub async fn next(&mut self, until: Instant) -> Result<Option<(PeerMessage, Instant)>> {
         while self.mirror.news.is_empty() {
-            if self.doubts_at().is_some_and(|doubts_at| doubts_at <= until) {
-                self.listen().await?;
-            } else if let Ok(heard) = timeout_at(until.into(), self.receiver.next()).await {
-                self.take(heard).await?;
-            } else {
-                break;
+            self.lacking.clone().filter(|_| self.doubts_at() <= until).map_or(Ok(()), Err)?;
+            match self.hear(Some(until)).await? {
+                Some(heard) => self.take(heard).await?,
+                None if Instant::now() >= until => break,
+                None => {}
             }
         }
         Ok(self.mirror.news.pop_front())

@@ -6,6 +6,8 @@ mod noting;
 mod patience;
 mod session;
 mod socket;
+mod watching;
+mod window;
 
 pub use patience::Patience;
 pub use retract_api::live::*;

@@ -51,6 +51,11 @@ impl Patience {
         }
     }
 
+    /// The peer has said how late it runs. An answer takes it two turns of its loop.
+    pub fn expect(&mut self, now: Instant, late_ms: u32) {
+        self.heard(now, 2 * Duration::from_millis(late_ms.into()));
+    }
+
     /// A connection was lost or given up. Returns how long to wait before the next: nothing at first, and then a random
     /// time, so that an overloaded peer's clients do not come back together.
     pub fn lost(&mut self, now: Instant) -> Duration {

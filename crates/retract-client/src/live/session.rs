@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use retract_api::live::{ClientMessage, Elsewhere, Hello, LiveEdit, LiveStep, Open, PeerMessage, Welcome};
+use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, Open, PeerMessage, Slow, Welcome};
 use tokio::time::sleep;
 
 use super::following::Mirror;
-use super::{Patience, Receiver, Sender, patience};
-use crate::transport::PER_BYTE;
+use super::moving::Plea;
+use super::window::Window;
+use super::{Patience, Receiver, Sender};
 use crate::{Doc, Error, Result};
 
 /// How many edits may wait to be saved before the next one waits too.
@@ -22,16 +23,16 @@ const SAVE_WITHIN: Duration = Duration::from_secs(2);
 ///
 /// A refusal ends one edit and those that build on it, and the edits before it go on to be saved. No later one takes effect,
 /// unless the error [is uncertain](Error::is_uncertain). To go on, [open](Self::open) a run or [name a base](Self::edit_at).
-/// After `missing_changes` every edit is kept for [`Self::move_on`].
+/// After `missing_changes` every edit is kept for [`Self::move_on`], or for [`Self::rebase`].
 pub struct Session {
-    doc: Doc,
+    pub(super) doc: Doc,
     pub(super) sender: Sender,
     pub(super) receiver: Receiver,
     pub(super) mirror: Mirror,
     pub(super) run: String,
     /// The version that the oldest unsaved edit builds on.
-    base: String,
-    unsaved: VecDeque<Unsaved>,
+    pub(super) base: String,
+    pub(super) unsaved: VecDeque<Unsaved>,
     /// The numbers of the last request that was sent, and of the last that is saved.
     sent: u64,
     saved: u64,
@@ -42,15 +43,23 @@ pub struct Session {
     /// Why the last request was refused, if it was. Nothing can build on it.
     broken: Option<Error>,
     /// This peer lacks what the unsaved edits build on.
-    lacking: Option<Error>,
+    pub(super) lacking: Option<Error>,
+    /// The edit that it refused so, if it had welcomed this session in touch with every replica.
+    stranded: Option<u64>,
+    reaches_all: bool,
     pub(super) patience: Patience,
     /// Since when the peer has owed something and said nothing.
-    quiet_since: Instant,
+    pub(super) quiet_since: Instant,
+    /// When it was asked for a sign of life, which it has yet to give.
+    pub(super) pinged: Option<Instant>,
+    /// The replicas on its machine.
+    pub(super) beside: Vec<String>,
+    window: Window,
     /// Since when it has owed a `saved`, or was last asked about that.
     owed_since: Instant,
 }
 
-struct Unsaved {
+pub(super) struct Unsaved {
     n: u64,
     /// It has been sent on an earlier connection.
     is_resent: bool,
@@ -60,9 +69,9 @@ struct Unsaved {
     /// Given unless it builds on the edit before it.
     base: Option<String>,
     /// Of the text that it inserts.
-    bytes: usize,
+    pub(super) bytes: usize,
     /// The version that it led to, once a peer has answered.
-    version: Option<String>,
+    pub(super) version: Option<String>,
 }
 
 impl Session {
@@ -79,7 +88,12 @@ impl Session {
         let (welcome, sender, receiver) = doc.live(hello.clone()).await?;
         let mut patience = Patience::new(Instant::now());
         patience.connected(receiver.round_trip());
+        patience.expect(Instant::now(), welcome.late_ms);
         Ok(Self {
+            beside: on_its_machine(&welcome),
+            reaches_all: reaches_all(&welcome),
+            pinged: None,
+            window: Window::default(),
             doc: doc.clone(),
             sender,
             receiver,
@@ -93,6 +107,7 @@ impl Session {
             refusal: None,
             broken: None,
             lacking: None,
+            stranded: None,
             patience,
             quiet_since: Instant::now(),
             owed_since: Instant::now(),
@@ -108,6 +123,22 @@ impl Session {
     /// fail with `conflict`: read the text at the version that [`Self::flush`] gives, and start a new session there.
     pub fn is_adjusted(&self) -> bool {
         self.is_adjusted
+    }
+
+    /// After `missing_changes`, the number of the refused edit, if every replica lacks what it builds on. A crash has then
+    /// taken a change that was shown but not saved, and that may never come again.
+    pub fn stranded(&self) -> Option<u64> {
+        self.stranded
+    }
+
+    /// Makes the [stranded](Self::stranded) edit anew on `base`, and each later one on the edit before it. They must all have
+    /// built on it, or they may show twice. `adjust` corrects the offsets of each, by its number. [`Self::move_on`] sends them.
+    pub fn rebase(&mut self, base: &str, mut adjust: impl FnMut(u64, &mut [LiveStep])) {
+        let (stranded, mut base) = (self.stranded.take(), Some(base.to_owned()));
+        for edit in self.unsaved.iter_mut().filter(|edit| stranded.is_some_and(|first| edit.n >= first)) {
+            (edit.base, edit.version) = (base.take(), None);
+            adjust(edit.n, &mut edit.splices);
+        }
     }
 
     /// Sends the splices and moves as one change.
@@ -131,7 +162,8 @@ impl Session {
         while self.unsaved.len() >= WINDOW
             || self.refusal.is_some()
             || self.lacking.is_some()
-            || self.quiet_since.elapsed() >= self.half_limit()
+            || !self.window.has_room()
+            || (!self.unsaved.is_empty() && self.doubts_at() <= Instant::now())
         {
             self.listen().await?;
         }
@@ -152,9 +184,27 @@ impl Session {
             base,
             version: None,
         });
-        match self.sender.send([&self.message(self.unsaved.len() - 1)]).await {
-            Ok(()) => Ok(n),
-            Err(error) => self.recover(error).await.map(|()| n),
+        self.send_or_recover().await.map(|()| n)
+    }
+
+    /// Sends the requests that this connection has yet to carry, as far as its peer wants them. Each has a frame of its own,
+    /// since together they might pass the limit.
+    async fn send_what_fits(&mut self) -> Result<()> {
+        for index in self.unsaved.partition_point(|edit| edit.n <= self.window.sent)..self.unsaved.len() {
+            if !self.window.has_room() {
+                break;
+            }
+            // First, since the caller may drop this call, and a second copy would build on the first.
+            self.window.note_request(self.unsaved[index].n);
+            self.sender.send([&self.message(index)]).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_or_recover(&mut self) -> Result<()> {
+        match self.send_what_fits().await {
+            Ok(()) => Ok(()),
+            Err(error) => self.recover(error).await,
         }
     }
 
@@ -180,20 +230,16 @@ impl Session {
         })
     }
 
-    /// When the peer is to be asked for a sign of life, if it owes anything.
-    pub(super) fn doubts_at(&self) -> Option<Instant> {
-        self.unsaved.front().map(|_| self.quiet_since + self.half_limit())
-    }
-
     /// Handles one message from the peer, or the lack of one.
     pub(super) async fn listen(&mut self) -> Result<()> {
         self.lacking.clone().map_or(Ok(()), Err)?;
-        let heard = self.hear().await;
+        let Some(heard) = self.hear(None).await? else { return Ok(()) };
         self.take(heard).await
     }
 
     pub(super) async fn take(&mut self, heard: Result<PeerMessage>) -> Result<()> {
-        self.quiet_since = Instant::now();
+        (self.quiet_since, self.pinged) = (Instant::now(), None);
+        self.window.note_answer(heard.as_ref().ok().and_then(answers));
         match &heard {
             Ok(PeerMessage::Change(change)) => {
                 if let Some(index) = self.position(change.n) {
@@ -222,11 +268,17 @@ impl Session {
                 error if failure.n.is_none() || error.is_transient() => self.recover(error).await?,
                 error => self.take_refusal(failure.n, error)?,
             },
-            Ok(PeerMessage::Leaving(fitter)) => Box::pin(self.hand_over(fitter)).await?,
+            Ok(PeerMessage::Leaving(fitter)) => Box::pin(self.hand_over(Plea::Leaving(fitter.clone()))).await?,
+            Ok(PeerMessage::Sick(fitter)) => Box::pin(self.hand_over(Plea::Sick(fitter.clone()))).await?,
+            Ok(PeerMessage::Slow(slow)) => self.window.slow_down(*slow),
+            Ok(PeerMessage::Pong { late_ms, .. }) => self.patience.expect(self.quiet_since, *late_ms),
             Ok(_) => {}
             Err(error) => self.recover(error.clone()).await?,
         }
         heard.into_iter().for_each(|message| self.mirror.hear(message, self.quiet_since));
+        if self.lacking.is_none() {
+            self.send_or_recover().await?;
+        }
         let is_answered = self.unsaved.back().is_none_or(|last| last.version.is_some());
         if let Some((n, error)) = self.refusal.take_if(|_| is_answered) {
             let last_taken = self.unsaved.back().map_or(self.saved, |last| last.n);
@@ -245,6 +297,7 @@ impl Session {
         let is_in_doubt = self.unsaved[index].is_resent || self.unsaved.range(index + 1..).any(may_land);
         let error = if is_in_doubt { error.in_doubt() } else { error };
         if error.is_lacking() {
+            self.stranded = n.filter(|_| self.reaches_all);
             return Err(self.lacking.insert(error).clone());
         }
         self.refuse(index, error);
@@ -274,39 +327,21 @@ impl Session {
         Ok(())
     }
 
-    fn half_limit(&self) -> Duration {
-        let answered = self.unsaved.partition_point(|edit| edit.version.is_some());
-        // Leaving would send every byte again, which on a thin line takes longer than a short stall does.
-        let resending = PER_BYTE.mul_f64(self.unsaved.iter().map(|edit| edit.bytes).sum::<usize>() as f64);
-        (self.patience.limit_holding(Instant::now(), answered) + resending).min(patience::MOST) / 2
-    }
-
-    /// Asks for a sign of life halfway through its patience.
-    async fn hear(&mut self) -> Result<PeerMessage> {
-        let (half, read) = (self.half_limit(), self.receiver.incoming.read.clone());
-        let left = half.saturating_sub(self.quiet_since.elapsed());
-        if let Some(heard) = read.unless_quiet(left, self.receiver.next()).await {
-            return heard;
-        }
-        self.sender.send([&ClientMessage::Ping {}]).await?;
-        let asked = Instant::now();
-        let heard =
-            read.unless_quiet(half, self.receiver.next()).await.ok_or_else(|| Error::silent(self.receiver.url()))?;
-        // A ping gets only half of the limit.
-        self.patience.heard(Instant::now(), 2 * asked.elapsed().min(half));
-        heard
-    }
-
     /// Connects again, to another replica if there is one, and sends the unsaved edits as they were.
     pub(super) async fn recover(&mut self, error: Error) -> Result<()> {
         let outcome = self.reconnect(error).await;
-        outcome.map_err(|error| if self.unsaved.is_empty() { error } else { error.in_doubt() })
+        outcome.map_err(|error| self.doubt_if_unsaved(error))
+    }
+
+    pub(super) fn doubt_if_unsaved(&self, error: Error) -> Error {
+        if self.unsaved.is_empty() { error } else { error.in_doubt() }
     }
 
     async fn reconnect(&mut self, mut error: Error) -> Result<()> {
         while error.is_transient() {
-            if error.retry_after().is_none() {
-                self.doc.avoid(self.receiver.url());
+            match error.retry_after() {
+                None => self.avoid_its_machine(),
+                Some(_) => self.window.slow_down(Slow { window: 1 }),
             }
             sleep(error.retry_after().unwrap_or_else(|| self.patience.lost(Instant::now()))).await;
             let connection = self.doc.live(self.mirror.hello(&self.base)).await?;
@@ -318,9 +353,9 @@ impl Session {
         Err(error)
     }
 
-    async fn hand_over(&mut self, fitter: &Elsewhere) -> Result<()> {
+    async fn hand_over(&mut self, plea: Plea) -> Result<()> {
         let hello = self.mirror.hello(&self.base);
-        let Some(connection) = self.receiver.hand_over(&self.doc, fitter, hello).await else { return Ok(()) };
+        let Some(connection) = self.receiver.hand_over(&self.doc, plea, hello).await else { return Ok(()) };
         let why = retract_api::Error::new(retract_api::Code::Unavailable, "the peer handed its clients on");
         match self.resume(connection, why.into()).await {
             Ok(()) => Ok(()),
@@ -328,17 +363,35 @@ impl Session {
         }
     }
 
-    async fn resume(&mut self, (welcome, sender, receiver): (Welcome, Sender, Receiver), why: Error) -> Result<()> {
-        self.mirror.moved(welcome, why);
-        (self.sender, self.receiver) = (sender, receiver);
+    pub(super) async fn resume(&mut self, connection: (Welcome, Sender, Receiver), why: Error) -> Result<()> {
+        let welcome;
+        (welcome, self.sender, self.receiver) = connection;
+        (self.quiet_since, self.pinged, self.beside) = (Instant::now(), None, on_its_machine(&welcome));
         self.patience.connected(self.receiver.round_trip());
-        self.quiet_since = Instant::now();
-        self.lacking = None;
+        self.patience.expect(self.quiet_since, welcome.late_ms);
+        (self.lacking, self.stranded, self.reaches_all) = (None, None, reaches_all(&welcome));
+        self.mirror.moved(welcome, why);
         self.unsaved.iter_mut().for_each(|edit| edit.is_resent = true);
-        // Together they might pass the limit on a frame.
-        for index in 0..self.unsaved.len() {
-            self.sender.send([&self.message(index)]).await?;
-        }
-        Ok(())
+        self.window.reconnect();
+        self.send_what_fits().await
     }
+}
+
+/// The request that a message answers.
+fn answers(message: &PeerMessage) -> Option<u64> {
+    match message {
+        PeerMessage::Change(change) => change.n,
+        PeerMessage::Opened(opened) => Some(opened.n),
+        PeerMessage::Error(failure) => failure.n,
+        _ => None,
+    }
+}
+
+fn reaches_all(welcome: &Welcome) -> bool {
+    welcome.replicas.iter().all(|replica| replica.in_touch)
+}
+
+fn on_its_machine(Welcome { replicas, peer, .. }: &Welcome) -> Vec<String> {
+    let machine = replicas.iter().find(|replica| replica.peer == *peer).map(|own| &own.machine);
+    replicas.iter().filter(|it| Some(&it.machine) == machine).map(|it| it.url.clone()).collect()
 }

@@ -70,6 +70,11 @@ impl ClusterKey {
         }
     }
 
+    /// Seals what travels through a browser while someone signs in.
+    pub(crate) fn sign_in_key(&self) -> [u8; 32] {
+        blake3::derive_key("retract 1: states and codes of signing in", &self.0)
+    }
+
     fn authority_seed(&self) -> [u8; 32] {
         blake3::derive_key("retract 1: certificate authority of the peer links", &self.0)
     }

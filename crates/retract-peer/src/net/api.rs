@@ -13,9 +13,14 @@ use retract_service::{Failure, IntoResponse, Payload, Service, no_such_route};
 use super::headers;
 
 /// Every route under `/v1`, and those that `extra` builds on them, all with the security headers.
-pub fn router(service: Service, extra: impl FnOnce(Router) -> Router) -> Router {
-    let guard = middleware::from_fn_with_state(service.clone(), guard_mcp);
-    let answer = async move |request: Request| service.answer(request.map(payload)).await;
+/// `answer` takes the calls, and `service` guards `/mcp`.
+pub fn router<F: Future<Output = retract_service::Response> + Send>(
+    service: Service,
+    answer: impl Fn(retract_service::Request) -> F + Clone + Send + Sync + 'static,
+    extra: impl FnOnce(Router) -> Router,
+) -> Router {
+    let guard = middleware::from_fn_with_state(service, guard_mcp);
+    let answer = move |request: Request| async move { answer(request.map(payload)).await };
     let routes = Router::new().route("/v1/{*call}", any(answer));
     extra(routes.clone())
         .layer(guard)

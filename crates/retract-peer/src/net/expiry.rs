@@ -20,14 +20,19 @@ pub async fn watch(certificate: CertificateDer<'static>) {
         let (now_s, mut pause_s) = (UnixTime::now().as_secs(), DAY);
         match [now_s, now_s + NOTICE].map(|at_s| refusal(&certificate, at_s)) {
             [Some(Error::CertExpired { .. }), _] => {
-                tracing::error!("the HTTPS certificate has expired, so clients refuse this peer; renew it and restart");
+                tracing::error!(
+                    "the HTTPS certificate has expired, so clients refuse this peer; renew it, and send SIGHUP"
+                );
             }
             [Some(Error::CertNotValidYet { .. }), _] => {
                 tracing::error!("the HTTPS certificate is not valid yet, so clients refuse this peer");
             }
             [_, Some(Error::CertExpired { not_after, .. })] => {
                 let left_s = not_after.as_secs() - now_s;
-                tracing::warn!(days_left = left_s / DAY, "the HTTPS certificate expires soon; renew it and restart");
+                tracing::warn!(
+                    days_left = left_s / DAY,
+                    "the HTTPS certificate expires soon; renew it, and send SIGHUP"
+                );
                 pause_s = DAY.min(left_s + 1);
             }
             _ => {}

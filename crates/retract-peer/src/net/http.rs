@@ -1,24 +1,29 @@
 //! Serves clients over HTTP or HTTPS.
 
 use std::hash::BuildHasher;
-use std::path::Path;
-use std::sync::Arc;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{HeaderMap, HeaderValue};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use retract_api::limits;
-use retract_service::{Buffers, Party, Rank, Schedule};
+use retract_service::{Buffers, Party, Rank};
 use rustc_hash::FxBuildHasher;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::idle::{Idlers, Seat};
 use super::listen::{Listener, accept_each};
+use super::roaming::Socket;
+use crate::lanes::Lanes;
 use crate::{StartError, Transport};
 
 /// HTTP connections at once. One that becomes a WebSocket leaves this count for the API's own.
@@ -34,13 +39,38 @@ pub struct HttpServer {
     listener: Listener,
     /// Also the time for a request's head to arrive.
     idle_timeout: Duration,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Certificate>>,
+}
+
+/// The files that HTTPS is served with, and what was last read from them.
+pub struct Certificate {
+    chain: PathBuf,
+    key: PathBuf,
+    /// With the task that watches its dates.
+    current: Mutex<(TlsAcceptor, AbortHandle)>,
+}
+
+impl Certificate {
+    fn load(chain: &Path, key: &Path) -> Result<Self, StartError> {
+        Ok(Self { chain: chain.into(), key: key.into(), current: acceptor(chain, key)?.into() })
+    }
+
+    /// Connections that are open keep the old one.
+    pub fn reload(&self) -> Result<(), StartError> {
+        let new = acceptor(&self.chain, &self.key)?;
+        std::mem::replace(&mut *self.current.lock().expect("no holder of the lock panics"), new).1.abort();
+        Ok(())
+    }
+
+    fn acceptor(&self) -> TlsAcceptor {
+        self.current.lock().expect("no holder of the lock panics").0.clone()
+    }
 }
 
 impl HttpServer {
     pub async fn bind(address: &str, transport: &Transport, idle_timeout: Duration) -> Result<Self, StartError> {
         let tls = match transport {
-            Transport::Tls { certificate, key } => Some(acceptor(certificate, key)?),
+            Transport::Tls { certificate, key } => Some(Certificate::load(certificate, key)?.into()),
             Transport::Loopback | Transport::Plain => None,
         };
         let server = Self { listener: Listener::bind(address).await?, idle_timeout, tls };
@@ -56,31 +86,39 @@ impl HttpServer {
         self.listener.address()
     }
 
+    pub fn certificate(&self) -> Option<Arc<Certificate>> {
+        self.tls.clone()
+    }
+
     pub fn scheme(&self) -> &'static str {
         if self.tls.is_some() { "https" } else { "http" }
     }
 
-    pub async fn serve(self, router: Router, schedule: Schedule) {
+    pub async fn serve(self, router: Router, lanes: Arc<Lanes>) {
         let idlers = Idlers::default();
         accept_each(
             self.listener,
             MAX_CONNECTIONS,
             || idlers.dismiss_longest(),
             |socket, permit| {
-                let (tls, router, seat) = (self.tls.clone(), router.clone(), idlers.seat());
-                let (schedule, party) = (schedule.clone(), newcomer(&socket));
+                let (tls, router, seat) =
+                    (self.tls.as_deref().map(Certificate::acceptor), router.clone(), idlers.seat());
+                let (lanes, party) = (lanes.clone(), newcomer(&socket));
+                let client = Client { ip: socket.peer_addr().ok().map(|it| it.ip()), may_be_proxy: tls.is_none() };
                 async move {
                     socket.set_nodelay(true).ok();
                     #[cfg(target_os = "linux")]
                     rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_MS).ok();
-                    let socket = seat.attend(socket);
+                    let socket = seat.attend(Socket::new(socket));
                     let served = async {
                         match tls {
-                            None => converse(socket, router, &seat, self.idle_timeout).await,
+                            None => converse(socket, client, router, &lanes, &seat, self.idle_timeout).await,
                             Some(tls) => {
-                                let handshake = schedule.run(party, tls.accept(socket));
+                                let lane = lanes.for_newcomer();
+                                lane.enter().await;
+                                let handshake = lane.shell.schedule().run(party, tls.accept(socket));
                                 if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
-                                    converse(stream, router, &seat, self.idle_timeout).await;
+                                    converse(stream, client, router, &lanes, &seat, self.idle_timeout).await;
                                 }
                             }
                         }
@@ -104,9 +142,27 @@ fn newcomer(socket: &TcpStream) -> Party {
     Party { rank: Rank::Handshake, author }
 }
 
+#[derive(Clone, Copy)]
+struct Client {
+    ip: Option<IpAddr>,
+    may_be_proxy: bool,
+}
+
+impl Client {
+    /// For the access log. Anyone can claim to be a proxy, so its own address stays.
+    fn address(self, headers: &HeaderMap) -> HeaderValue {
+        let own = self.ip.map(|ip| ip.to_canonical().to_string()).unwrap_or_default();
+        let named = headers.get_all("x-forwarded-for").iter().next_back().filter(|_| self.may_be_proxy);
+        let named = named.and_then(|list| list.to_str().ok()?.rsplit(',').next()?.trim().parse::<IpAddr>().ok());
+        named.map_or(own.clone(), |ip| format!("{ip} via {own}")).try_into().expect("addresses are ASCII")
+    }
+}
+
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    client: Client,
     router: Router,
+    lanes: &Lanes,
     seat: &Seat,
     idle_timeout: Duration,
 ) {
@@ -114,7 +170,13 @@ async fn converse(
         if seat.is_heavy() {
             request.extensions_mut().insert(Buffers(limits::HEAD_BYTES));
         }
-        seat.busy(router.clone().oneshot(request))
+        let address = client.address(request.headers());
+        request.headers_mut().insert(retract_api::headers::ADDRESS, address);
+        let (lane, router) = (lanes.choose(&mut request), router.clone());
+        seat.busy(async move {
+            lane.enter().await;
+            router.oneshot(request).await
+        })
     });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -127,18 +189,15 @@ async fn converse(
     }
 }
 
-fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, StartError> {
+fn acceptor(certificate: &Path, key: &Path) -> Result<(TlsAcceptor, AbortHandle), StartError> {
     let unusable = |path: &Path, error: &dyn std::error::Error| StartError::Certificate(path.into(), error.to_string());
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain: Vec<CertificateDer> = chain.map_err(|error| unusable(certificate, &error))?;
-    if let Some(own) = chain.first() {
-        tokio::spawn(super::expiry::watch(own.clone()));
-    }
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
     let config = rustls::ServerConfig::builder_with_provider(crate::access::tls::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, private_key)
+        .with_single_cert(chain.clone(), private_key)
         .map_err(|error| unusable(certificate, &error))?;
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), tokio::spawn(super::expiry::watch(chain[0].clone())).abort_handle()))
 }

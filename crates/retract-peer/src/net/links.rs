@@ -19,6 +19,7 @@ use crate::clock::{now_ms, random};
 
 const MAX_HELLO: usize = 4 << 10;
 const MAX_CLAIM: usize = 16 << 10;
+const MAX_DISMISSAL: usize = 16 << 20;
 
 /// Two links to one peer that come up within this time, and a long handshake's, were dialled at once. It is below the
 /// node's link timeout, so a later one means that the other end has given the first up.
@@ -103,6 +104,13 @@ impl Links {
         }
         let asked = Instant::now();
         let theirs = tokio::time::timeout(HANDSHAKE_GAP + began.elapsed(), read_frame(stream, MAX_HELLO)).await??;
+        if dialled && theirs.is_empty() {
+            let lines = tokio::time::timeout(HANDSHAKE_TIMEOUT, read_frame(stream, MAX_DISMISSAL)).await??;
+            let lines = postcard::from_bytes(&lines).map_err(refusal)?;
+            shell.with(|node, now| node.handle_dismissal(now, lines));
+            let why = "this laptop's credential has expired or been revoked, or its owner is disabled; ask an admin";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
         let theirs: Hello =
             postcard::from_bytes(&theirs).map_err(|_| mismatch(Mismatch::OtherIsOutdated(Level::FIRST)))?;
         let is_twin = theirs.peer == ours.peer && theirs.start != ours.start;
@@ -163,10 +171,17 @@ fn mismatch(mismatch: Mismatch) -> io::Error {
 }
 
 fn credential_of(laptop: &Option<Arc<Claims>>) -> Credential {
-    laptop.as_ref().map_or(Credential::Server, |claims| Credential::Laptop {
-        owner: claims.author.clone(),
-        id: Revocation::Id(claims.id.clone()).to_string(),
-    })
+    laptop.as_deref().map_or(Credential::Server, laptop_credential)
+}
+
+fn laptop_credential(claims: &Claims) -> Credential {
+    let id = Revocation::Id(claims.id.clone()).to_string();
+    Credential::Laptop { owner: claims.author.clone(), id, groups: claims.groups.clone() }
+}
+
+/// The frame that tells a laptop to stop serving.
+pub fn dismissal(shell: &Shell, laptop: &Claims) -> Option<Vec<u8>> {
+    postcard::to_stdvec(&shell.peek(|node| node.dismissal(&laptop_credential(laptop)))?).ok()
 }
 
 /// One of the two then takes another ID, under which they can be linked.
@@ -232,14 +247,17 @@ async fn carry(shell: &Shell, stream: Stream, link: Link, dialled: Option<&str>)
     // Actions that are still waiting were meant for the link as it was, and a `Close` among them must not hit this one.
     shell.flush();
     let adopted = shell.0.links.adopt(&link);
-    shell.with(|node, now| node.handle_link_up(now, peer, credential, dialled));
+    shell.with(|node, now| {
+        node.handle_link_up(now, peer, credential, dialled);
+        // Also if the older link stays: the node has begun anew with it, and its first frame may be a round trip away.
+        node.note_handshake(peer, link.handshake.as_millis() as u64);
+    });
     if !adopted {
         return;
     }
     if let Some(claims) = &link.laptop {
         shell.with(|node, now| node.note_bearer(now, &claims.id, &claims.author, claims.issued_ms));
     }
-    shell.with(|node, _| node.note_handshake(peer, link.handshake.as_millis() as u64));
     let bad_frames = || shell.peek(|node| node.counters().bad_frames);
     let bad_before = bad_frames();
     tracing::debug!(%peer, dialled, laptop = link.laptop.is_some(), "link up");

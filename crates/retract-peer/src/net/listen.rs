@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::roaming::roam;
 use crate::StartError;
 
 /// Enough for a whole office to reconnect at once without the kernel dropping a first packet, which costs a second.
@@ -77,7 +78,7 @@ fn is_not_ours(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::ADDRNOTAVAIL | Errno::AFNOSUPPORT))
 }
 
-/// Runs `handle` in a task for each connection. While `limit` permits are held, newcomers wait in the kernel, and
+/// Runs `handle` in a task for each connection, which can move between lanes. While `limit` permits are held, newcomers wait in the kernel, and
 /// `make_room` is asked to end a connection.
 pub async fn accept_each<F>(
     mut listener: Listener,
@@ -90,7 +91,7 @@ pub async fn accept_each<F>(
     let permits = Arc::new(Semaphore::new(limit));
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => drop(tokio::spawn(handle(socket, admit(&permits, &make_room).await))),
+            Ok((socket, _)) => drop(tokio::spawn(roam(Box::pin(handle(socket, admit(&permits, &make_room).await))))),
             Err(error) => {
                 // Usually a lack of file descriptors, which trying again at once would only turn into a busy loop.
                 tracing::warn!(%error, "cannot accept a connection");

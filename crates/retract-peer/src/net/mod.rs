@@ -11,49 +11,60 @@ pub mod http;
 mod idle;
 pub mod links;
 pub mod listen;
+pub mod roaming;
 pub mod secure;
 pub mod socket;
 mod watched;
 
-use axum::Router;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
 
-use crate::{Shell, now_ms};
+use crate::lanes::Lanes;
+use crate::now_ms;
 use secure::{Admitted, Purpose, Secure};
 
 /// Connections to the peers' port that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1_024;
 
-/// Answers other peers: their replication links, and the requests that they pass on to `api`.
-pub async fn serve_peers(shell: Shell, listener: listen::Listener, secure: Secure, api: Router) {
+/// Answers other peers: their replication links, and the requests that they pass on. Each goes to the lane that it names.
+pub async fn serve_peers(lanes: Arc<Lanes>, listener: listen::Listener, secure: Secure) {
     // Each handshake ends within its time, and cutting one short for another would let none of a crowd finish.
     let make_room = || {};
     listen::accept_each(listener, MAX_HANDSHAKES, make_room, |socket, permit| {
-        let (shell, secure, api) = (shell.clone(), secure.clone(), api.clone());
+        let (lanes, secure) = (lanes.clone(), secure.clone());
         async move {
             let from = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-            let began = std::time::Instant::now();
-            let accepted = Box::pin(secure.accept(socket, shell.gate())).await;
-            drop(permit);
-            let served = match accepted {
-                Ok(Admitted { stream, purpose: Purpose::Replication, laptop }) => {
-                    Box::pin(links::answer(&shell, stream, laptop, began)).await
-                }
-                Ok(Admitted { stream, purpose: Purpose::Bulk, laptop }) => {
-                    Box::pin(links::answer_bulk(&shell, stream, laptop)).await
-                }
-                Ok(Admitted { stream, purpose: Purpose::Forwarding, laptop }) => {
-                    let gate = shell.clone();
-                    let welcome =
-                        move || laptop.as_ref().is_none_or(|claims| gate.gate().recheck(claims, now_ms()).is_ok());
-                    Box::pin(forward::serve(stream, api, welcome)).await;
-                    Ok(())
-                }
-                Err(error) => Err(error),
+            let (began, first) = (Instant::now(), &lanes.first().shell);
+            let served = async {
+                let dismissal = |laptop: &_| links::dismissal(first, laptop);
+                let accepted = Box::pin(secure.accept(socket, first.gate(), dismissal)).await;
+                drop(permit);
+                serve_peer(&lanes, accepted?, began).await
             };
-            if let Err(error) = served {
-                shell.0.metrics.note_failed_handshake(&from, &error);
+            if let Err(error) = served.await {
+                first.0.metrics.note_failed_handshake(&from, &error);
             }
         }
     })
     .await;
+}
+
+async fn serve_peer(
+    lanes: &Lanes,
+    Admitted { stream, purpose, lane, laptop }: Admitted,
+    began: Instant,
+) -> io::Result<()> {
+    let lane = lanes.get(lane).ok_or_else(|| io::Error::other("that lane is not open"))?;
+    lane.enter().await;
+    let shell = &lane.shell;
+    match purpose {
+        Purpose::Replication => Box::pin(links::answer(shell, stream, laptop, began)).await,
+        Purpose::Bulk => Box::pin(links::answer_bulk(shell, stream, laptop)).await,
+        Purpose::Forwarding => {
+            let welcome = || laptop.as_ref().is_none_or(|claims| shell.gate().recheck(claims, now_ms()).is_ok());
+            Box::pin(forward::serve(stream, lane.relayed.clone(), welcome)).await;
+            Ok(())
+        }
+    }
 }

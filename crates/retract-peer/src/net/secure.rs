@@ -1,18 +1,20 @@
 //! Opens and accepts the TLS connections between peers. All uses share the `--listen` port.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use retract_sync::{MAX_LANES, split_address};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frames::{read_frame, write_frame};
+use super::roaming::Socket;
 use crate::access::tls::{LinkTls, belongs_to, server_name};
 use crate::access::{Claims, Credential, Gate};
 use crate::clock::now_ms;
@@ -32,9 +34,9 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
 const MAX_TOKEN: usize = 16 << 10;
 
-pub type Stream = TlsStream<TcpStream>;
+pub type Stream = TlsStream<Socket>;
 
-/// What a connection is for. It is agreed through ALPN. A new purpose may be dialled from the level that adds it on.
+/// What a connection is for. It is agreed through ALPN, with the lane that it is for. A new purpose may be dialled from the level that adds it on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Replication,
@@ -44,14 +46,18 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    const ALL: [Self; 3] = [Self::Replication, Self::Bulk, Self::Forwarding];
+    /// Each with every lane.
+    fn all() -> impl Iterator<Item = (Self, usize)> {
+        (0..MAX_LANES).flat_map(|lane| [Self::Replication, Self::Bulk, Self::Forwarding].map(|purpose| (purpose, lane)))
+    }
 
-    fn protocol(self) -> &'static [u8] {
-        match self {
-            Self::Replication => b"retract-link/1",
-            Self::Bulk => b"retract-bulk/1",
-            Self::Forwarding => b"retract-forward/1",
-        }
+    fn protocol(self, lane: usize) -> Vec<u8> {
+        let name = match self {
+            Self::Replication => "retract-link/1",
+            Self::Bulk => "retract-bulk/1",
+            Self::Forwarding => "retract-forward/1",
+        };
+        if lane == 0 { name.into() } else { format!("{name}/{lane}").into() }
     }
 }
 
@@ -59,6 +65,7 @@ impl Purpose {
 pub struct Admitted {
     pub stream: Stream,
     pub purpose: Purpose,
+    pub lane: usize,
     pub laptop: Option<Arc<Claims>>,
 }
 
@@ -68,14 +75,26 @@ pub struct Secure {
     acceptor: TlsAcceptor,
     /// The first frame of each dial: a laptop's token, which its certificate names, or nothing for a server.
     token: Arc<str>,
+    /// The address at which others dial this process, and the one at which its lanes dial each other.
+    own: Option<(Arc<str>, SocketAddr)>,
 }
 
 impl Secure {
     pub fn new(credential: &Credential) -> Result<Self, rustls::Error> {
         let LinkTls { client, mut server } = credential.link_tls()?;
-        server.alpn_protocols = Purpose::ALL.map(|purpose| purpose.protocol().to_vec()).into();
+        server.alpn_protocols = Purpose::all().map(|(purpose, lane)| purpose.protocol(lane)).collect();
         let token = credential.laptop_token().unwrap_or_default().into();
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), token })
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), token, own: None })
+    }
+
+    /// For a process that listens on `bound`. Behind a router, its own `advertised` address may not lead back to it.
+    pub fn beside(self, advertised: &str, bound: Option<SocketAddr>) -> Self {
+        let local = |bound: SocketAddr| match bound {
+            _ if !bound.ip().is_unspecified() => bound,
+            SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, bound.port()).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, bound.port()).into(),
+        };
+        Self { own: bound.map(|bound| (advertised.into(), local(bound))), ..self }
     }
 
     /// Succeeds only if a server of this cluster answers at `address`.
@@ -95,8 +114,12 @@ impl Secure {
         late: impl Fn(),
         answered: impl Fn(),
     ) -> io::Result<Stream> {
+        let (address, lane) = split_address(address);
         // A slow name server should not count against the short limit on connecting.
-        let resolved: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+        let resolved = match &self.own {
+            Some((advertised, local)) if **advertised == *address => vec![*local],
+            _ => tokio::net::lookup_host(address).await?.collect(),
+        };
         let turn = AtomicUsize::new(0);
         let shake_hands = || async {
             let mut connecting = pin!(connect(&resolved, &turn, eager));
@@ -108,7 +131,7 @@ impl Secure {
                 }
             };
             socket.set_nodelay(true)?;
-            self.connector.with_alpn(vec![purpose.protocol().to_vec()]).connect(server_name(), socket).await
+            self.connector.with_alpn(vec![purpose.protocol(lane)]).connect(server_name(), Socket::new(socket)).await
         };
         let mut stream = timeout(HANDSHAKE_TIMEOUT, first_to_end(HANDSHAKE_GAP, shake_hands)).await??.into();
         answered();
@@ -116,20 +139,42 @@ impl Secure {
     }
 
     /// Succeeds only if the dialler holds a certificate of this cluster and, if that is a laptop's, its token is good.
-    pub async fn accept(&self, socket: TcpStream, gate: &Gate) -> io::Result<Admitted> {
+    /// A laptop whose token is good no more is sent its `dismissal`, if there is one.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        gate: &Gate,
+        dismissal: impl FnOnce(&Claims) -> Option<Vec<u8>>,
+    ) -> io::Result<Admitted> {
         socket.set_nodelay(true)?;
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(Socket::new(socket))).await??;
         let token = timeout(HANDSHAKE_TIMEOUT, read_frame(&mut stream, MAX_TOKEN)).await??;
         let token = std::str::from_utf8(&token).map_err(refusal)?;
-        let laptop = (!token.is_empty()).then(|| gate.verify(token, now_ms())).transpose().map_err(refusal)?;
+        let laptop = (!token.is_empty()).then(|| gate.check_signature(token)).transpose().map_err(refusal)?;
         let session = stream.get_ref().1;
         let certificate = &session.peer_certificates().expect("the handshake requires a certificate")[0];
         if !belongs_to(certificate, laptop.as_ref().map(|claims| claims.id.as_str())) {
             return Err(refusal("its certificate is not that of the peer it claims to be"));
         }
-        let purpose = Purpose::ALL.into_iter().find(|purpose| Some(purpose.protocol()) == session.alpn_protocol());
-        Ok(Admitted { purpose: purpose.ok_or_else(|| refusal("it named no protocol"))?, stream: stream.into(), laptop })
+        let named = Purpose::all().find(|(purpose, lane)| Some(&*purpose.protocol(*lane)) == session.alpn_protocol());
+        let (purpose, lane) = named.ok_or_else(|| refusal("it named no protocol"))?;
+        if let Some(claims) = &laptop
+            && let Err(denied) = gate.recheck(claims, now_ms())
+        {
+            if let Some(frame) = (purpose == Purpose::Replication).then(|| dismissal(claims)).flatten() {
+                timeout(HANDSHAKE_GAP, dismiss(stream.into(), &frame)).await.ok();
+            }
+            return Err(refusal(denied));
+        }
+        Ok(Admitted { purpose, lane, stream: stream.into(), laptop: laptop.map(Arc::new) })
     }
+}
+
+/// An empty frame takes the place of the greeting. Closing with the laptop's own unread would reset the connection.
+async fn dismiss(mut stream: Stream, frame: &[u8]) -> io::Result<()> {
+    read_frame(&mut stream, MAX_TOKEN).await?;
+    write_frame(&mut stream, &[]).await?;
+    write_frame(&mut stream, frame).await
 }
 
 /// Any of a name's addresses may be silent, so each attempt begins with the next. One that is not `eager` makes one
@@ -183,7 +228,7 @@ mod tests {
     async fn meet(dialler: &Secure, acceptor: &Secure, gate: &Gate) -> (bool, Result<Option<String>, io::ErrorKind>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let accept = async { acceptor.accept(listener.accept().await?.0, gate).await };
+        let accept = async { acceptor.accept(listener.accept().await?.0, gate, |_| None).await };
         let (dialled, accepted) = tokio::join!(dialler.dial(&address, Purpose::Replication, false), accept);
         let owner = |admitted: Admitted| admitted.laptop.map(|claims| claims.author.clone());
         (dialled.is_ok(), accepted.map(owner).map_err(|error| error.kind()))

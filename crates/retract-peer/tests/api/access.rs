@@ -13,6 +13,7 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
     let change = agent.replace(doc, Some(&run), "30", "60").ok()["change"].take();
     let revert = string(&agent.revert(doc, json!({"first": change, "last": change})).ok()["revert"]);
     let sweep = string(&cluster.admin(0).post("/v1/sweeps", json!({"author": "nobody"})).ok()["sweep"]);
+    let matter = string(&cluster.admin(0).post("/v1/matters", json!({"name": "M"})).status(201)["matter"]);
     let bodies = json!({
         "createDoc": {"title": "T"}, "renameDoc": {"title": "T"}, "shareDoc": {"authors": null},
         "edit": {"edits": [{"find": "England", "replace": "Wales"}]}, "undoOwn": {"first": change, "last": change},
@@ -20,7 +21,10 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
         "drain": {"machine": "m0"}, "acceptLoss": {"doc": id}, "revoke": {"author": "drafter"},
         "addComment": {"text": "?", "find": "England"}, "addReply": {"text": "?"}, "resolveThread": {"resolved": true},
         "shareComment": {"shared": true}, "acceptRun": {"previewed": change}, "nameVersion": {"name": "V"},
-        "exportDoc": {"to": "Acme"}, "importReply": {"docx": "", "from": "Acme"},
+        "exportDoc": {"to": "Acme"}, "nameSender": {"from": "Acme"}, "importReply": {"docx": "", "from": "Acme"},
+        "createMatter": {"name": "M"}, "setMembers": {"members": {"eve": "view"}}, "fileDoc": {"matter": matter},
+        "setWall": {"author": "eve", "walled": true}, "trashDoc": {"trashed": false}, "createToken": {"name": "Bot"},
+        "disableUser": {"disabled": true},
     });
     let names = [
         ("doc", id),
@@ -30,6 +34,8 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
         ("clause", "1"),
         ("place", "p"),
         ("comment", &run),
+        ("matter", &matter),
+        ("name", "eve"),
     ];
     let mut calls = Vec::new();
     for (template, methods) in retract_peer::openapi()["paths"].as_object().unwrap() {

@@ -18,6 +18,31 @@ fn redrafted() -> String {
 }
 
 #[test]
+fn a_revert_can_be_answered_before_its_report_which_the_same_key_then_gets() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let ((run, _), ada) = (redraft(&cluster, &doc), cluster.person(1, "ada"));
+    cluster.settled_text(&doc);
+    ada.replace(&doc, None, "60", "45").ok();
+    let previewed = ada.revert(&doc, json!({"run": run, "dry_run": true})).ok()["version"].take();
+    let request = |skip: bool| json!({"run": run, "previewed": previewed, "key": "k", "skip_report": skip});
+
+    let saved = ada.revert(&doc, request(true)).ok();
+    assert_eq!((&saved["saved"], &saved["changed"], &saved["kept"]), (&json!(true), &json!(true), &json!([])));
+    assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "45"));
+    let whole = ada.revert(&doc, request(false)).ok();
+    let report = ada.get(&format!("{doc}/reverts/{}", string(&saved["revert"]))).ok();
+    assert_eq!((&whole["revert"], &whole["kept"]), (&saved["revert"], &report["kept"]));
+    assert_eq!((&whole["kept"][0]["kind"], &whole["kept"][0]["text"]), (&json!("not_restored"), &json!("30")));
+    assert_eq!(whole["tally"], json!({"taken_back": 2, "kept": 1}));
+
+    let undo = format!("{doc}/reverts/{}/undo", string(&saved["revert"]));
+    assert_eq!(ada.post(&undo, json!({"skip_report": true})).ok()["state"], "restored");
+    assert_eq!(cluster.settled_text(&doc), redrafted().replace("60", "45"));
+    assert_eq!(list(&ada.get(&format!("{doc}/reverts")).ok()["reverts"]).len(), 2);
+}
+
+#[test]
 fn a_run_is_previewed_reverted_and_restored_from_other_peers() {
     let cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);

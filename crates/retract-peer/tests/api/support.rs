@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use retract_peer::access::{Claims, ClusterKey, Credential, Kind, new_claims};
-use retract_peer::{Config, Peer};
+use retract_peer::{Config, Level, Peer};
 use serde_json::{Value, json};
 use tungstenite::{Message, WebSocket};
 
@@ -33,7 +33,7 @@ pub struct Cluster {
     peers: Vec<Option<Peer>>,
     urls: Vec<String>,
     key: ClusterKey,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Cluster {
@@ -43,6 +43,15 @@ impl Cluster {
 
     /// One peer for each entry, whose clock is so many milliseconds ahead.
     pub fn with_clock_errors(errors_ms: &[i64]) -> Self {
+        Self::configured(errors_ms, Level::NEWEST)
+    }
+
+    /// As during an upgrade.
+    pub fn at_level(size: usize, level: Level) -> Self {
+        Self::configured(&vec![0; size], level)
+    }
+
+    fn configured(errors_ms: &[i64], level: Level) -> Self {
         let size = errors_ms.len();
         let folder = tempfile::tempdir().unwrap();
         let key_file = folder.path().join("key");
@@ -51,7 +60,8 @@ impl Cluster {
         for (index, &clock_error_ms) in errors_ms.iter().enumerate() {
             let (name, credential) = (format!("m{index}"), Credential::load(&key_file).unwrap());
             let join = peers.first().map(|first| first.profile().address.clone()).into_iter().collect();
-            let config = Config { join, clock_error_ms, ..Config::local(folder.path().join(&name), credential, &name) };
+            let config =
+                Config { join, clock_error_ms, level, ..Config::local(folder.path().join(&name), credential, &name) };
             if index == 0 {
                 retract_peer::found(&config.dir).unwrap();
             }
@@ -59,18 +69,51 @@ impl Cluster {
             peers.push(Peer::start(config, page).unwrap());
         }
         let urls = peers.iter().map(|peer| peer.profile().url.clone()).collect();
-        let cluster = Self { peers: peers.into_iter().map(Some).collect(), urls, key, _folder: folder };
+        let cluster = Self { peers: peers.into_iter().map(Some).collect(), urls, key, folder };
         for peer in 0..size {
             let formed = json!({"ready": true, "peers": size});
             eventually("the cluster forms", || {
                 (cluster.bearing(peer, "").get("/v1/health").ok() == formed).then_some(())
             });
         }
+        // A peer that has yet to hear that another is ready leaves that one out of a new document's first list of holders, and
+        // the document's version then moves by itself.
+        for peer in 0..size {
+            let up = || column(&cluster.admin(peer).get("/v1/cluster").ok()["peers"], "up");
+            eventually("all have answered", || (up() == json!(vec![true; size])).then_some(()));
+        }
         cluster
     }
 
     pub fn stop(&mut self, peer: usize) {
         self.peers[peer] = None;
+    }
+
+    /// Starts a laptop, and gives its number once it is linked.
+    pub fn add_laptop(&mut self, owner: &Claims) -> usize {
+        let (number, name) = (self.peers.len(), format!("m{}", self.peers.len()));
+        let join = self.peers.iter().flatten().take(1).map(|peer| peer.profile().address.clone()).collect();
+        let credential = Credential::Laptop(self.key.enrol_laptop(owner));
+        let config = Config { join, listen: None, ..Config::local(self.folder(number), credential, &name) };
+        let peer = Peer::start(config, |_, _| axum::Router::new()).unwrap();
+        self.urls.push(peer.profile().url.clone());
+        self.peers.push(Some(peer));
+        eventually("it is ready", || (self.bearing(number, "").get("/v1/ready").code == 200).then_some(()));
+        number
+    }
+
+    pub fn folder(&self, peer: usize) -> std::path::PathBuf {
+        self.folder.path().join(format!("m{peer}"))
+    }
+
+    /// Stops the only peer, and starts it again after `meanwhile`.
+    pub fn restart(&mut self, peer: usize, meanwhile: impl FnOnce()) {
+        self.stop(peer);
+        meanwhile();
+        let credential = Credential::load(&self.folder.path().join("key")).unwrap();
+        let config = Config::local(self.folder(peer), credential, &format!("m{peer}"));
+        let started = self.peers[peer].insert(Peer::start(config, |_, _| axum::Router::new()).unwrap());
+        self.urls[peer] = started.profile().url.clone();
     }
 
     pub fn person(&self, peer: usize, author: &str) -> Client {

@@ -1,5 +1,6 @@
 //! One agent taken back in many documents.
 
+use retract_peer::access::{Kind, new_claims};
 use serde_json::{Value, json};
 
 use crate::support::{CONTRACT, Cluster, HOUR_MS, column, eventually, list, string};
@@ -193,4 +194,26 @@ fn a_resumed_sweep_spares_a_later_run_that_a_slow_peer_dates_before_the_swept_on
         let wales = CONTRACT.replace("England", "Wales");
         assert_eq!([&swept, &clean].map(|doc| cluster.settled_text(doc)), [wales.as_str(); 2]);
     }
+}
+
+#[test]
+fn a_name_in_two_encodings_is_one_author() {
+    let (cluster, composed, decomposed) = (Cluster::start(3), "Zo\u{eb}", "Zoe\u{308}");
+    let agent = |peer, name| cluster.claiming(peer, &new_claims(name, Kind::Agent));
+    let (ada, docs) = (cluster.person(0, "ada"), [(); 3].map(|()| cluster.document(CONTRACT)));
+    ada.post(&format!("{}/share", docs[0]), json!({"authors": ["clerk", composed]})).ok();
+    agent(0, composed).replace(&docs[0], None, "30", "60").ok();
+    agent(0, decomposed).replace(&docs[0], None, "England", "Wales").ok();
+    agent(1, decomposed).replace(&docs[1], None, "30", "60").ok();
+    let run = string(&agent(1, composed).replace(&docs[2], None, "30", "60").ok()["run"]);
+    docs.iter().for_each(|doc| assert_ne!(cluster.settled_text(doc), CONTRACT));
+    assert_eq!(list(&ada.get(&format!("{}/runs?author=Zo%C3%AB", docs[0])).ok()["runs"]).len(), 2);
+
+    for name in [composed, decomposed] {
+        let swept = ada.post("/v1/sweeps", json!({"author": name})).ok();
+        docs.iter().for_each(|doc| assert_eq!(cluster.settled_text(doc), CONTRACT, "after a sweep of {name:?}"));
+        ada.post(&format!("/v1/sweeps/{}/undo", string(&swept["sweep"])), json!({})).ok();
+    }
+    agent(2, decomposed).revert(&docs[2], json!({"run": run})).ok();
+    assert_eq!(cluster.settled_text(&docs[2]), CONTRACT);
 }

@@ -25,7 +25,7 @@ use crate::words::{VALUE_CONTEXT, is_line_end, joins};
 use crate::{Difference, Span, Splice, apply};
 
 /// How many bytes on each side of a passage show the document's style, where the passage itself does not.
-const STYLE_REACH: usize = 8192;
+pub(crate) const STYLE_REACH: usize = 8192;
 
 /// Whose quotation marks, spaces and line ends a comparison ends with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::markup::{is_inside, verbatim};
+use crate::markup::{is_inside, verbatim_near};
 use crate::words::{is_blank, is_line_end};
 
 /// What a character is compared as.
@@ -58,7 +58,8 @@ pub(crate) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str
     let single = single.or(double.map(|marks| usize::from(marks != DOUBLE[0]))).map(|style| SINGLE[style]);
     let (Some(double), Some(single)) = (double, single) else { return new.to_owned() };
 
-    let (verbatim, last) = (verbatim(&[before, new, after].concat()), before.chars().next_back().unwrap_or('\n'));
+    let verbatim = verbatim_near(&[before, new, after].concat(), before.len()..before.len() + new.len());
+    let last = before.chars().next_back().unwrap_or('\n');
     let (mut styled, mut copied, mut opens) = (String::with_capacity(new.len()), 0, false);
     for (at, c) in new.char_indices().filter(|&(at, c)| is_mark(c) && !is_inside(&verbatim, before.len() + at)) {
         // Emphasis may stand on either side of a mark, so it is looked past. A mark after a mark does as that did.

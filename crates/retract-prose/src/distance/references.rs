@@ -87,6 +87,16 @@ pub fn cited_clauses(text: &str) -> Vec<String> {
     citations(&Vec::from_iter(text.chars())).into_iter().map(|it| it.clause).filter(|it| !it.is_empty()).collect()
 }
 
+/// A text with a `§` for each citation, so that a renumbering changes nothing but other numbers still count.
+pub fn without_citations(text: &str) -> String {
+    let (text, mut masked, mut done) = (Vec::from_iter(text.chars()), String::new(), 0);
+    for Citation { range, .. } in citations(&text) {
+        masked.extend(text[done..range.start].iter().chain(&['§']));
+        done = range.end;
+    }
+    masked + &String::from_iter(&text[done..])
+}
+
 fn citations(text: &[char]) -> Vec<Citation> {
     let (mut found, mut at) = (Vec::new(), 0);
     let after_blanks = |at: usize| text.len() - trim_start(&text[at..], is_blank).len();

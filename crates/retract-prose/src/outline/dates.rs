@@ -22,7 +22,7 @@ const FIRST_NAMES: [&str; 10] = ["jan", "mar", "april", "mai", "maj", "maja", "m
 
 static KNOWN: LazyLock<FxHashSet<&str>> = LazyLock::new(|| MONTHS.split(' ').collect());
 
-fn first_word(text: &str) -> (&str, &str) {
+pub(super) fn first_word(text: &str) -> (&str, &str) {
     let text = text.trim_start_matches(|c: char| c.is_whitespace() || "\\.*_".contains(c));
     text.split_at(text.find(|c| !is_letter(c)).unwrap_or(text.len()))
 }

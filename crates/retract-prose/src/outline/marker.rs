@@ -73,6 +73,8 @@ pub(crate) struct Marker<'a> {
     pub(super) inserted: bool,
     /// The number that Markdown shows for it, in a list that writes one number on all its items.
     pub(super) shown: Option<u32>,
+    /// It is counted so, but may be an ordinal.
+    pub(super) is_doubtful: bool,
 }
 
 impl<'a> Marker<'a> {
@@ -193,7 +195,16 @@ fn marker<'a>(line: &'a str, label: &'a str, rest: &'a str, form: &'static str, 
         places(last).into_iter().map(|(it, place)| (Style { form, stem, counting: counted(it) }, place)).collect();
     let inserted = last.starts_with(is_figure) && last.ends_with(|c: char| c.is_ascii_alphabetic());
     let cited = &line[..line.len() - rest.len()];
-    (!readings.is_empty()).then_some(Marker { rank, label, cited, readings, rest, inserted, shown: None })
+    (!readings.is_empty()).then_some(Marker {
+        rank,
+        label,
+        cited,
+        readings,
+        rest,
+        inserted,
+        shown: None,
+        is_doubtful: false,
+    })
 }
 
 /// The letters, digits and inner stops that a text starts with, and the rest. Of other alphabets, one letter is a label.

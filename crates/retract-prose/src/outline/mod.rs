@@ -12,6 +12,7 @@ mod line;
 mod marker;
 mod nesting;
 mod numerals;
+mod ordinals;
 mod sequence;
 mod shown;
 
@@ -56,6 +57,8 @@ pub struct Clause {
     pub(crate) is_word: bool,
     /// Markdown counts its list, which has one number on every item.
     pub(crate) is_counted: bool,
+    /// Its list is counted, but the `1.` on each item may mean "first".
+    pub may_be_ordinal: bool,
 }
 
 /// What a clause's list has of the number after its own.
@@ -207,6 +210,7 @@ impl<'a, 'b> Builder<'a, 'b> {
             count: reading.map(|reading| (reading.style.kind(), reading.place)),
             is_word: false,
             is_counted: marker.is_some_and(|(marker, _)| marker.shown.is_some()),
+            may_be_ordinal: marker.is_some_and(|(marker, _)| marker.is_doubtful),
         });
         (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);
     }

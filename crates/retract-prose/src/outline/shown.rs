@@ -1,7 +1,7 @@
 //! Markdown counts a list's items itself, so many writers put `1.` on all of them. Such items go by the numbers that show.
 
-use super::dates::names_period;
 use super::line::Line;
+use super::ordinals::{Meaning, meaning};
 
 /// A list that encloses the present line.
 struct List {
@@ -43,12 +43,13 @@ fn written(line: &Line) -> Option<u32> {
 /// Any other numbers are what a reader of plain text sees and cites, so they stay.
 fn renumber(lines: &mut [Line], items: &[usize], knows_dates: bool) {
     let Some(first @ (0 | 1)) = written(&lines[items[0]]) else { return };
-    let are_periods =
-        knows_dates && items.iter().all(|&index| lines[index].marker.as_deref().is_some_and(names_period));
-    if items.len() > 1 && !are_periods && items.iter().all(|&index| written(&lines[index]) == Some(first)) {
-        for (shown, &index) in (first..).zip(items) {
-            let marker = lines[index].marker.as_deref_mut().expect("an item has a number");
-            (marker.shown, marker.readings[0].1) = (Some(shown), shown);
-        }
+    if items.len() < 2 || items.iter().any(|&index| written(&lines[index]) != Some(first)) {
+        return;
+    }
+    let markers = Vec::from_iter(items.iter().filter_map(|&index| lines[index].marker.as_deref()));
+    let meaning = if knows_dates { meaning(&markers) } else { Meaning::Item };
+    for (shown, &index) in (first..).zip(items).filter(|_| meaning != Meaning::Ordinal) {
+        let marker = lines[index].marker.as_deref_mut().expect("an item has a number");
+        (marker.shown, marker.readings[0].1, marker.is_doubtful) = (Some(shown), shown, meaning == Meaning::Either);
     }
 }

@@ -110,6 +110,10 @@ impl Looks {
         Self { runs: self.runs.clone(), chars }
     }
 
+    pub(super) fn within(&self, stretch: Range<usize>) -> Self {
+        Self { runs: self.runs.clone(), chars: self.chars.get(stretch).unwrap_or_default().to_vec() }
+    }
+
     pub(super) fn note_signs(&mut self, stretch: Range<usize>, look: Look) {
         let runs = Arc::make_mut(&mut self.runs);
         for &run in self.chars.get(stretch).unwrap_or_default() {

@@ -9,6 +9,7 @@ mod cells;
 mod counting;
 mod looks;
 mod naming;
+mod nearby;
 mod objects;
 mod pairing;
 mod restating;
@@ -21,9 +22,11 @@ pub use adding::{AddError, Modelled};
 pub use cells::Table;
 pub use looks::{Format, LookError, Restated};
 use rustc_hash::FxHashMap;
-use spelling::{Spelling, With, disguised, undisguised};
+pub(crate) use spelling::disguised;
+use spelling::{Spelling, With, undisguised};
 
 use crate::outline::Next;
+use crate::quote::{Wanted, find_places};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Matches, QuoteError, RelocateError, RewriteError, Side, Span, Styles};
 
@@ -100,9 +103,13 @@ impl Page {
 
     /// The page after some steps. Its paragraphs keep their numbers, so a name means one clause throughout a request.
     pub fn after(&self, steps: &[Difference]) -> Self {
+        self.clone().into_after(steps)
+    }
+
+    pub fn into_after(self, steps: &[Difference]) -> Self {
         let follow =
             |at: &mut usize| steps.iter().try_fold(*at, |at, step| step.follow(at)).map(|now| *at = now).is_some();
-        let (mut notes, mut models, mut signs) = (self.notes.clone(), self.models.clone(), self.signs.clone());
+        let Self { text, mut notes, mut models, moved, mut signs, looks, counter, kept } = self;
         if let Some(notes) = &mut notes {
             notes.retain_mut(|(at, _)| follow(at));
             notes.sort_by_key(|(at, _)| *at);
@@ -110,10 +117,10 @@ impl Page {
         models.retain_mut(|(at, _)| follow(at));
         signs.retain_mut(|sign| follow(&mut sign.at));
         signs.sort_by_key(|it| (it.at, it.is_after));
-        let (text, looks) = (crate::apply(&self.text, steps), self.looks.after(steps));
-        let kept = self.kept.iter().map(|it| it.after(steps)).collect();
-        let moved = if self.counter.is_some() { counting::moved_after(&self.moved, steps) } else { Vec::new() };
-        Self { text, notes, models, moved, signs, looks, counter: self.counter.clone(), kept }
+        let (text, looks) = (crate::apply(&text, steps), looks.after(steps));
+        let kept = kept.iter().map(|it| it.after(steps)).collect();
+        let moved = if counter.is_some() { counting::moved_after(&moved, steps) } else { Vec::new() };
+        Self { text, notes, models, moved, signs, looks, counter, kept }
     }
 
     pub fn outline(&self) -> Vec<Clause> {
@@ -165,13 +172,24 @@ impl Page {
 
     /// As [`crate::find_quote`].
     pub fn find_quote(&self, quote: &str, within: Option<&Span>) -> Result<Span, QuoteError> {
+        Ok(self.find_places(quote, within, Wanted::One)?.remove(0))
+    }
+
+    /// The same for at least one place, in the text's order.
+    pub fn find_places(&self, quote: &str, within: Option<&Span>, wanted: Wanted) -> Result<Vec<Span>, QuoteError> {
         if !self.is_word() {
-            return crate::find_quote(&self.text, quote, within);
+            return find_places(&self.text, quote, within, wanted);
         }
+        // A part of an automatic number or of a field is no match.
+        let own_spans = |own: Vec<Range<usize>>| {
+            let mut ruler = Ruler::new(&self.text);
+            (!own.is_empty()).then(|| own.into_iter().map(|it| ruler.span(it)).collect()).ok_or(QuoteError::Computed)
+        };
         if let Some(twin) = self.twin_for(quote) {
-            return match twin.page.find_quote(quote, within.map(|it| twin.span(it)).as_ref()) {
-                Ok(found) if twin.own_bytes(found.bytes.clone()).is_empty() => Err(QuoteError::Computed),
-                Ok(found) => Ok(Ruler::new(&self.text).span(twin.own_bytes(found.bytes))),
+            return match twin.page.find_places(quote, within.map(|it| twin.span(it)).as_ref(), wanted) {
+                Ok(found) => own_spans(
+                    found.into_iter().map(|it| twin.own_bytes(it.bytes)).filter(|it| !it.is_empty()).collect(),
+                ),
                 Err(QuoteError::NoMatch { nearest }) => {
                     Err(QuoteError::NoMatch { nearest: twin.own_excerpts(nearest) })
                 }
@@ -185,16 +203,16 @@ impl Page {
         for spelling in self.spellings(quote) {
             let within = within.map(|clause| Ruler::new(&spelling.text).span(spelling.spelt(&clause.bytes)));
             let own = |excerpts| spelling.excerpts(&self.text, excerpts);
-            match crate::find_quote(&spelling.text, &disguised(quote), within.as_ref()) {
-                Ok(found) if spelling.is_whole(&found.bytes) => {
-                    return Ok(Ruler::new(&self.text).span(spelling.own(&found.bytes)));
+            match find_places(&spelling.text, &disguised(quote), within.as_ref(), wanted) {
+                Ok(found) => {
+                    let whole = found.iter().filter(|it| spelling.is_whole(&it.bytes));
+                    return own_spans(whole.map(|it| spelling.own(&it.bytes)).collect());
                 }
                 Err(QuoteError::NoMatch { nearest }) => _ = first_miss.get_or_insert_with(|| own(nearest)),
                 Err(QuoteError::Ambiguous { count, candidates }) => {
                     return Err(QuoteError::Ambiguous { count, candidates: own(candidates) });
                 }
                 Err(other) => return Err(other),
-                Ok(_) => return Err(QuoteError::Computed),
             }
         }
         Err(QuoteError::NoMatch { nearest: first_miss.unwrap_or_default() })
@@ -216,11 +234,25 @@ impl Page {
         found.find(|found| found.total > 0).unwrap_or(Matches { total: 0, first: Vec::new() })
     }
 
+    /// What an index needs in order to propose this page for every phrase that [`Self::search`] finds, with spaces between.
+    pub fn words(&self) -> String {
+        if !self.is_word() {
+            return crate::indexing::words_of([&self.text[..]]);
+        }
+        let mut spellings = Vec::from_iter(self.spellings("").map(|it| it.text));
+        spellings.dedup();
+        crate::indexing::words_of(spellings.iter().map(String::as_str))
+    }
+
     /// As [`crate::replace_match`].
     pub fn replace_match(&self, span: &Span, quote: &str, replacement: &str) -> Result<Restated, QuoteError> {
         if !self.is_word() {
             return crate::replace_match(&self.text, span, quote, replacement).map(Restated::from);
         }
+        self.nearby(span, [quote, replacement], |page, span| page.replace_in_word(span, quote, replacement))
+    }
+
+    fn replace_in_word(&self, span: &Span, quote: &str, replacement: &str) -> Result<Restated, QuoteError> {
         let quoted = self.with_tokens(quote, quote);
         self.among_signs((span, Some(quote), replacement), |page, span, new| {
             let (new, numbers) = page.without_numbers(span, new, Some(&quoted)).map_err(QuoteError::Numbered)?;
@@ -395,6 +427,7 @@ pub fn outline_with(present: &[Clause], full: &str, added: &[(usize, usize)]) ->
                 count,
                 is_word: true,
                 is_counted: false,
+                may_be_ordinal: false,
             });
         }
     }

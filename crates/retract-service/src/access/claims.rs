@@ -2,6 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use retract_sync::{FoldedName, MatterId, Principal};
 use retract_text::{AuthorKind, TokenId};
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +21,24 @@ pub enum Kind {
     Agent,
     /// May also read restricted documents and operate the cluster.
     Admin,
+    /// May read `/metrics`, and nothing else.
+    Monitor,
+}
+
+/// Who made a token, if not the holder of the cluster's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    SignIn,
+    /// For an agent of theirs.
+    Person,
 }
 
 impl From<Kind> for AuthorKind {
     fn from(kind: Kind) -> Self {
         match kind {
             Kind::Person => Self::Person,
-            Kind::Agent => Self::Agent,
+            Kind::Agent | Kind::Monitor => Self::Agent,
             Kind::Admin => Self::Admin,
         }
     }
@@ -50,6 +62,19 @@ pub struct Claims {
     /// Lets an agent do what otherwise only people may: undo anyone's revert, and take back another author.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reviewer: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// An agent also gets in by this name, and is stopped with it. See [`Claims::working_for`].
+    #[serde(default, rename = "for", skip_serializing_if = "Option::is_none")]
+    pub works_for: Option<String>,
+    /// The only matter whose documents the bearer may touch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matter: Option<MatterId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
+    /// The ID of a token whose revocation also ends this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<String>,
 }
 
 impl Claims {
@@ -64,7 +89,27 @@ impl Claims {
             docs: None,
             read_only: false,
             reviewer: false,
+            groups: Vec::new(),
+            works_for: None,
+            matter: None,
+            source: None,
+            parent: None,
         }
+    }
+
+    /// The token's ID then says so too, for the peers that know only its runs.
+    pub fn working_for(self, person: &str) -> Self {
+        let id = FoldedName::of(person).token_id(self.token_id().map_or(0, |token| token.id as u32));
+        Self { id: format!("{id:016x}"), works_for: Some(person.to_owned()), ..self }
+    }
+
+    /// Whom the bearer works for, or else the bearer.
+    pub fn person(&self) -> &str {
+        self.works_for.as_deref().unwrap_or(&self.author)
+    }
+
+    pub(super) fn can_write(&self) -> bool {
+        !self.read_only && self.kind != Kind::Monitor
     }
 
     /// What a run says of the token.
@@ -72,9 +117,12 @@ impl Claims {
         Some(TokenId { id: u64::from_str_radix(&self.id, 16).ok()?, issued_ms: self.issued_ms })
     }
 
-    /// Whether the token's own list of documents lets this one through. The document may still be restricted.
-    pub fn covers(&self, doc: &str) -> bool {
-        self.docs.as_ref().is_none_or(|docs| docs.iter().any(|listed| listed == doc))
+    pub fn principal(&self) -> Principal {
+        let mut principal = Principal::new(&self.author, self.kind.into(), self.works_for.as_deref(), &self.groups);
+        (principal.read_only, principal.matter) = (self.read_only, self.matter);
+        principal.follows_sign_ins = self.source == Some(Source::Person) && self.parent.is_none();
+        principal.docs = self.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
+        principal
     }
 
     /// Reads a token's claims without checking its signature, as a laptop does with its own.

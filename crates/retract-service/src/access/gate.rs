@@ -1,9 +1,9 @@
 //! Checks tokens: the signature once, expiry and revocation every time.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use retract_sync::name_digest;
+use retract_sync::{FoldedName, Node};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
 use super::claims::{sign, split};
@@ -26,6 +26,8 @@ pub enum Denied {
     Expired,
     #[error("this token has been revoked")]
     Revoked,
+    #[error("this user has been disabled; ask an admin")]
+    Disabled,
 }
 
 /// Needs only the public half of the signing key, so a laptop can check tokens that it could never mint.
@@ -40,11 +42,13 @@ pub struct Gate {
 struct State {
     /// By the hash of the token, so that neither memory nor the time of a look-up gives a token away.
     verified: HashMap<blake3::Hash, Arc<Claims>>,
-    /// How many revocations the roster had at the last look.
-    followed: usize,
+    /// The revision of the node's revocations at the last look.
+    followed: u64,
     revoked_ids: HashSet<String>,
     revoked_names: HashMap<String, u64>,
     revoked_authors: HashMap<String, u64>,
+    /// As of this revision of the register.
+    disabled: (BTreeSet<FoldedName>, u64),
 }
 
 impl Gate {
@@ -79,11 +83,17 @@ impl Gate {
     /// Whether claims that were verified earlier still hold. Live connections ask this as they go.
     pub fn recheck(&self, claims: &Claims, now_ms: u64) -> Result<(), Denied> {
         let state = self.state();
-        let by_name = (!state.revoked_names.is_empty()).then(|| state.revoked_names.get(&name_digest(&claims.author)));
-        let until_ms = by_name.flatten().max(state.revoked_authors.get(&claims.author));
-        let author_revoked = until_ms.is_some_and(|&until_ms| claims.issued_ms <= until_ms);
-        if author_revoked || state.revoked_ids.contains(&claims.id) {
+        let names = || [&claims.author].into_iter().chain(&claims.works_for);
+        let is_revoked = |name: &String| {
+            let digest = (!state.revoked_names.is_empty()).then(|| FoldedName::of(name).to_string());
+            let until_ms = digest.and_then(|it| state.revoked_names.get(&it)).max(state.revoked_authors.get(name));
+            until_ms.is_some_and(|&until_ms| claims.issued_ms <= until_ms)
+        };
+        let mut ids = [&claims.id].into_iter().chain(&claims.parent);
+        if names().any(is_revoked) || ids.any(|id| state.revoked_ids.contains(id)) {
             Err(Denied::Revoked)
+        } else if !state.disabled.0.is_empty() && names().any(|name| state.disabled.0.contains(&FoldedName::of(name))) {
+            Err(Denied::Disabled)
         } else if now_ms >= claims.expires_ms {
             Err(Denied::Expired)
         } else {
@@ -95,18 +105,34 @@ impl Gate {
     pub fn revoke(&self, revocation: Revocation) {
         let mut state = self.state();
         let (known_ms, until_ms) = match revocation {
-            Revocation::Id(id) => return state.revoked_ids.extend([id]),
+            Revocation::Id(id) | Revocation::Expiring { id, .. } => return state.revoked_ids.extend([id]),
+            Revocation::Entry(_) | Revocation::Deed(_) => return,
             Revocation::Name { digest, until_ms } => (state.revoked_names.entry(digest).or_default(), until_ms),
             Revocation::Author { author, until_ms } => (state.revoked_authors.entry(author).or_default(), until_ms),
         };
         *known_ms = until_ms.max(*known_ms);
     }
 
-    /// Takes over the roster's revocations, in their printed form. They only grow, so their number shows any change.
-    pub(crate) fn follow<'a>(&self, printed: impl ExactSizeIterator<Item = &'a str>) {
-        if std::mem::replace(&mut self.state().followed, printed.len()) != printed.len() {
+    /// Takes over the node's revocations and disabled users.
+    pub(crate) fn follow(&self, node: &Node) {
+        let (printed, register, mut state) = (node.revocations(), node.register(), self.state());
+        if state.disabled.1 != register.revision() {
+            state.disabled = (register.disabled().clone(), register.revision());
+        }
+        if std::mem::replace(&mut state.followed, node.revocations_revision()) != node.revocations_revision() {
+            drop(state);
             printed.filter_map(|text| text.parse().ok()).for_each(|revocation| self.revoke(revocation));
         }
+    }
+
+    /// `None` on a laptop.
+    pub fn sign(&self, claims: &Claims) -> Option<String> {
+        self.signing_key.as_ref().map(|key| claims.to_token(key))
+    }
+
+    /// The claims of a token whose signature has just been checked, whatever became of it then.
+    pub(crate) fn recall(&self, token: &str) -> Option<Arc<Claims>> {
+        self.state().verified.get(&blake3::hash(token.as_bytes())).cloned()
     }
 
     /// The claims of a token of this cluster, also if it has expired or been revoked.

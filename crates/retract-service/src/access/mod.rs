@@ -4,7 +4,7 @@ mod claims;
 mod gate;
 mod proof;
 
-pub use claims::{Claims, Kind};
+pub use claims::{Claims, Kind, Source};
 pub use gate::{Denied, Gate};
 pub use proof::notary;
 pub(crate) use proof::proof_of;

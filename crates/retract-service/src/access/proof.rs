@@ -17,7 +17,7 @@ fn digest(token: &str) -> blake3::Hash {
 /// What the token allows in words, and its proof. `None` if it cannot write.
 pub fn proof_of(token: &str, claims: &Claims) -> Option<(String, String)> {
     let scope = serde_json::to_string(&(&claims.author, claims.kind, &claims.docs)).expect("claims are plain data");
-    let (signed, _) = split(token).ok().filter(|_| !claims.read_only)?;
+    let (signed, _) = split(token).ok().filter(|_| claims.can_write())?;
     Some((scope, format!("{signed} {}", digest(token).to_hex())))
 }
 
@@ -25,7 +25,7 @@ pub fn notary(seal_key: [u8; 32], token_key: Ed25519KeyPair) -> Notary {
     let check_proof = move |proof: &str| {
         let (signed, shown) = proof.split_once(' ')?;
         let sound = blake3::Hash::from_hex(shown).ok()? == digest(&sign(signed, &token_key));
-        let claims = Claims::from_signed_part(signed).ok().filter(|claims| sound && !claims.read_only)?;
+        let claims = Claims::from_signed_part(signed).ok().filter(|claims| sound && claims.can_write())?;
         let docs = claims.docs.map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
         Some(Grant { author: claims.author, kind: claims.kind.into(), docs })
     };

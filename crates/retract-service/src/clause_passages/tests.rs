@@ -28,7 +28,7 @@ const SENTENCES: [&str; 20] = [
     "Customer may export its Customer Data from the Cloud Service at any time.",
 ];
 
-fn by(kind: AuthorKind, nonce: u64) -> Signature {
+pub(super) fn by(kind: AuthorKind, nonce: u64) -> Signature {
     let (author, label, origin) = (format!("{kind:?}"), String::new(), String::new());
     Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false, token: None }
 }
@@ -295,6 +295,7 @@ fn bodies(text: &str) -> Vec<&str> {
 #[test]
 fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
     let (mut all, mut asked, mut in_place, mut asked_in_place) = (0, 0, 0, 0);
+    let mut unknowable = 0;
     for seed in 0..1_000 {
         let [old, new] = drafting(seed);
         let (before, after) = (spell(&old), spell(&new));
@@ -303,7 +304,7 @@ fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
         // Two lines with wholly new words are the very same request as a line that was moved over another and reworded.
         let is_new = |(was, now): &(&(usize, String), &(usize, String))| was != now && !now.1.contains(" in 203");
         let rewritten = old.iter().flatten().zip(new.iter().flatten()).filter(is_new).count();
-        let is_in_place = names(&old) == names(&new) && rewritten < 2;
+        let is_in_place = names(&old) == names(&new);
         for (n, m, (name, words)) in (1..).zip(&new).flat_map(|(n, it)| (1..).zip(it).map(move |(m, it)| (n, m, it))) {
             let was = old.iter().flatten().find(|it| it.0 == *name).map(|it| &it.1);
             if was == Some(words) {
@@ -314,14 +315,21 @@ fn a_revert_by_clause_loses_and_doubles_no_line_unasked() {
             let got = taken_back(&before, &after, &format!("{n}.{m}")).unwrap();
             let is_asked = usize::from(matches!(got, Outcome::Asked(_)));
             (all, asked) = (all + 1, asked + is_asked);
-            (in_place, asked_in_place) =
-                (in_place + usize::from(is_in_place), asked_in_place + is_asked * usize::from(is_in_place));
+            in_place += usize::from(is_in_place);
+            if is_in_place && is_asked == 1 {
+                // Only a question that cannot be avoided, and has a right answer, is counted apart.
+                let is_one_of_two = rewritten > 1 && !words.contains(" in 203");
+                let is_one_of_two = is_one_of_two && got.allows(|it| bodies(it) == bodies(&wanted));
+                *if is_one_of_two { &mut unknowable } else { &mut asked_in_place } += 1;
+            }
             let Outcome::Taken(got) = got else { continue };
             assert_eq!(bodies(&got), bodies(&wanted), "seed {seed}, clause {n}.{m}: {before}\n{after}\n{got}");
         }
     }
-    println!("{all} clauses: {asked} asked; {asked_in_place} of {in_place} asked where all lines plainly stayed");
-    assert!(asked_in_place * 100 < in_place);
+    println!(
+        "{all} clauses: {asked} asked; of {in_place} in place {asked_in_place}, and {unknowable} rewritten in pairs"
+    );
+    assert!(asked_in_place * 100 < in_place && unknowable * 7 < in_place && asked * 2 < all);
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Client {
     pub feed: Option<Arc<Feed>>,
     pub sparse: bool,
     pub write_only: bool,
+    /// It has named a `home`, and so can be told where to go.
+    pub can_move: bool,
     pub answers: VecDeque<Answer>,
     pub unsaved: VecDeque<Unsaved>,
     /// Its latest presence message, for those who join later.
@@ -50,6 +52,7 @@ impl Client {
             feed: None,
             sparse: hello.sparse,
             write_only: hello.write_only,
+            can_move: hello.home.is_some(),
             answers: VecDeque::new(),
             unsaved: VecDeque::new(),
             presence: None,

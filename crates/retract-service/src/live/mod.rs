@@ -13,8 +13,12 @@ mod post;
 mod rooms;
 mod session;
 mod socket;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::pin::pin;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +33,7 @@ pub use self::outbox::Outbox;
 pub use self::rooms::Rooms;
 use self::session::Session;
 pub use self::socket::{FREE_BYTES, Frames, Intake, Reading, Socket, Writing};
+use super::access_log::Visit;
 use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
@@ -53,11 +58,12 @@ pub(super) async fn connect(api: Api, parts: Parts) -> Result<Response> {
         return Ok(response);
     }
     let is_relayed = parts.extensions.get::<Forwarded>().is_some();
-    api.core.host().spawn(Box::pin(serve(api.clone(), doc, is_relayed, socket)));
+    let visit = Visit { doc: doc.clone().ok(), ..Visit::new("live", &parts.headers) };
+    api.core.host().spawn(Box::pin(serve(api.clone(), (doc, visit), is_relayed, socket)));
     Ok(accepted)
 }
 
-async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Option<Socket>>) {
+async fn serve(api: Api, (doc, visit): (Result<DocId>, Visit), is_relayed: bool, socket: Task<Option<Socket>>) {
     let Some(Socket { outbox, mut frames }) = socket.await else { return };
     frames.await_hello(api.pace.strangers());
     let read = async {
@@ -68,13 +74,22 @@ async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Opti
         };
         let first = socket::text(&first)?;
         let (hello, rest) = first.split_once('\n').unwrap_or((first, ""));
-        let (doc, (caller, hello)) = (doc?, greet(&api, hello).await?);
+        let (doc, (caller, hello)) = (doc?, greet(&api, hello, &visit).await?);
         if !is_relayed && let Some(elsewhere) = api.core.peek(|node| steering::turn_hello_away(node, doc, &hello)) {
             outbox.close(&elsewhere);
             return Ok(());
         }
+        if hello.only_if_well {
+            steering::check_well(&api.core).await?;
+        }
+        let can_move = hello.home.is_some();
         let home = hello.home.clone().filter(|home| *home != api.core.profile().url && !is_relayed);
-        let session = enter(&api, doc, caller, hello, outbox.clone()).await?;
+        let (claims, session) = (caller.0.clone(), enter(&api, doc, caller, hello, outbox.clone()).await);
+        visit.log(&api.core, session.as_ref().map_or_else(|failure| failure.code().status(), |_| 101), Some(&claims));
+        let session = session?;
+        if can_move && api.core.peek(retract_sync::Node::is_sick) {
+            api.core.peek(|node| steering::tell_of_sickness(node, doc, from_ref(&outbox)));
+        }
         let _until_it_leaves = home.map(|home| steering::watch_home(&api.core, doc, home, outbox.clone()));
         session.run(rest, &mut frames).await
     };
@@ -94,11 +109,14 @@ async fn serve(api: Api, doc: Result<DocId>, is_relayed: bool, socket: Task<Opti
     api.core.within(FAREWELL_WAIT, farewell).await;
 }
 
-async fn greet(api: &Api, line: &str) -> Result<(Caller, Hello)> {
+async fn greet(api: &Api, line: &str, visit: &Visit) -> Result<(Caller, Hello)> {
     let Ok(ClientMessage::Hello(hello)) = serde_json::from_str(line) else {
         return Err(Failure::new(Code::Unauthorized, r#"the first message must be {"hello": {"token": ...}}"#));
     };
-    let caller = Caller(api.core.admit(&hello.token).await?);
+    let log = |refusal: &Failure| {
+        visit.log(&api.core, refusal.code().status(), api.core.gate().recall(&hello.token).as_deref())
+    };
+    let caller = Caller::new(api.core.admit(&hello.token).await.inspect_err(log)?);
     api.pace.account(&caller).admit().await?;
     Ok((caller, hello))
 }
@@ -113,17 +131,29 @@ async fn enter(api: &Api, doc: DocId, caller: Caller, hello: Hello, outbox: Arc<
 }
 
 /// Runs `work`, and meanwhile sends a `pong` whenever the client has been told nothing for `most_ms`.
-async fn with_pulse<T>(
+fn with_pulse<T>(
+    core: &Core,
+    outbox: &Arc<Outbox>,
+    most_ms: u64,
+    work: impl Future<Output = T> + Unpin,
+) -> impl Future<Output = T> {
+    with_pulse_and(core, outbox, most_ms, work, || ())
+}
+
+/// The same, and calls `meanwhile` at least so often.
+async fn with_pulse_and<T>(
     core: &Core,
     outbox: &Arc<Outbox>,
     most_ms: u64,
     mut work: impl Future<Output = T> + Unpin,
+    mut meanwhile: impl FnMut(),
 ) -> T {
     let mut wait_ms = most_ms;
     loop {
         if let Some(result) = core.within(Duration::from_millis(wait_ms), &mut work).await {
             return result;
         }
+        meanwhile();
         let quiet_ms = outbox.show_life(most_ms);
         wait_ms = if quiet_ms < most_ms { most_ms - quiet_ms } else { most_ms };
     }

@@ -233,7 +233,7 @@ impl Outbox {
     pub(super) fn show_life(self: &Arc<Self>, after_ms: u64) -> u64 {
         let quiet_ms = self.post.now_ms().saturating_sub(self.state().written.any_ms);
         if quiet_ms >= after_ms {
-            self.send(&PeerMessage::Pong { unsaved_ms: None });
+            self.send(&PeerMessage::Pong { unsaved_ms: None, late_ms: 0 });
         }
         quiet_ms
     }

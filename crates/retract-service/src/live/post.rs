@@ -15,14 +15,17 @@ use crate::{Clock, Task};
 
 /// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
 const ECHO_WAIT_MS: u64 = 10;
+/// A typist's cursor is sent in the pauses between keys. So it waits this many holds for the next key's frame, up to a limit.
+const CURSOR_HOLDS: u64 = 100;
+const LONGEST_CURSOR_WAIT_MS: u64 = 400;
 
 /// How soon a line has to leave. A frame leaves with its most urgent line.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// A client's own change, which is on its screen already.
-    Echo,
     /// Others' cursors, which usually find a change to ride with.
     Cursor,
+    /// A client's own change, which is on its screen already.
+    Echo,
     /// What a feed does not carry. It leaves at once, unless the socket has had a frame within the hold.
     News,
     /// What the client is waiting for. It leaves at once, but not twice within one hold.
@@ -163,7 +166,8 @@ fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 
     match urgency {
         // Most of these bookings are overtaken, so they share few alarms.
         Urgency::Echo => (now_ms + ECHO_WAIT_MS + hold_ms).next_multiple_of(ECHO_WAIT_MS),
-        Urgency::Cursor => now_ms + 2 * hold_ms,
+        Urgency::Cursor if hold_ms == 0 => now_ms,
+        Urgency::Cursor => (now_ms + LONGEST_CURSOR_WAIT_MS.min(CURSOR_HOLDS * hold_ms)).next_multiple_of(ECHO_WAIT_MS),
         Urgency::News => now_ms.max(written.any_ms + hold_ms),
         Urgency::Answer => now_ms.max(written.answer_ms + hold_ms),
         Urgency::Now => now_ms,
@@ -184,5 +188,6 @@ mod tests {
         assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);
         assert_eq!(wait(Urgency::Now, 100, 100, 9), 0);
+        assert_eq!([0, 1, 9].map(|hold_ms| wait(Urgency::Cursor, 0, 0, hold_ms)), [0, 100, 400]);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use retract_api::live::{Attributes, PeerMessage};
 use retract_api::{Code, limits};
-use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
+use retract_sync::{Changed, Deed, DocId, Need, Node, Outcome, Ticket, Time};
 use retract_text::{Document, RunId, Version};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -22,7 +22,6 @@ use super::socket::Writing;
 use crate::Clock;
 use crate::access::Gate;
 use crate::failure::Failure;
-use crate::handle::check_access;
 use crate::views;
 
 /// A change of more bytes is not copied for each client until that client's turn.
@@ -173,6 +172,12 @@ impl Rooms {
         self.state().rooms.get(&doc).into_iter().flat_map(|room| &room.clients).map(|it| it.outbox.clone()).collect()
     }
 
+    pub(crate) fn clients_that_can_move(&self, doc: DocId) -> Vec<Arc<Outbox>> {
+        let state = self.state();
+        let clients = state.rooms.get(&doc).into_iter().flat_map(|room| &room.clients);
+        clients.filter(|it| it.can_move).map(|it| it.outbox.clone()).collect()
+    }
+
     /// The clients' mirrors may no longer follow this peer's copy.
     pub(crate) fn dismiss(&self, doc: DocId) {
         for client in self.state().rooms.get(&doc).into_iter().flat_map(|room| &room.clients) {
@@ -294,8 +299,8 @@ impl Rooms {
 
 fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     for client in clients {
-        if let Err(failure) = check_access(node, doc, &client.caller) {
-            client.outbox.fail(failure);
+        if let Err(denial) = node.allows(client.caller.principal(), doc, Deed::Read) {
+            client.outbox.fail(denial.into());
         }
     }
 }
@@ -351,7 +356,11 @@ fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String
             .chain(runs.map(|run| PeerMessage::Run(Box::new(run))))
             .collect()
     } else if without_patches {
-        let attributes = || Attributes { title: views::title(document), authors: views::authors(document) };
+        let attributes = || Attributes {
+            title: views::title(document),
+            authors: views::authors(document),
+            trashed: views::is_trashed(document),
+        };
         vec![run_notice(run).unwrap_or_else(|| PeerMessage::Attributes(attributes()))]
     } else {
         Vec::new()

@@ -5,21 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::poll_immediate;
 use retract_api::live::{
     self, ClientMessage, Cursor, Hello, LiveEdit, LiveStep, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
 };
 use retract_api::{Code, limits};
-use retract_sync::{EditRequest, Need, Node, Time, Writer};
+use retract_sync::{Deed, EditRequest, Need, Node, Time, Writer};
 use retract_text::{ChangeId, Document, OwnUndo, RunId, Step, Version};
 
 use super::client::{Answer, Client, Unsaved};
 use super::lines::Dialect;
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
-use super::{PULSE_MS, lines, with_pulse};
+use super::window::Stretch;
+use super::{PULSE_MS, lines, with_pulse, with_pulse_and};
 use crate::extract::{check_values, parse_change, parse_run, parse_version, wait_ms};
 use crate::failure::{Failure, Result};
-use crate::handle::{Handle, check_access, saved};
+use crate::handle::{Handle, saved};
 use crate::schedule::{Rank, SLICE};
 use crate::{edits, files, runs, views, write};
 
@@ -29,6 +31,8 @@ const MAX_UNSAVED: usize = 100_000;
 const TURN: usize = 64;
 /// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
 const OPEN_WAIT_MS: u64 = 300;
+/// How long a refused connection stays for its last edits to be saved.
+const SAVING_WAIT: Duration = Duration::from_millis(500);
 /// How long a peer waits for the version that a returning client names, before it sends the whole text instead.
 const SINCE_WAIT_MS: u64 = 30;
 /// How long after its return a client's requests are taken for resends, which cost more than new ones.
@@ -62,12 +66,15 @@ pub struct Session {
     written: Vec<(u64, ChangeId)>,
     /// When it came back with `since`, if just now. Its first requests may be ones that another peer has had.
     returned: Option<Duration>,
+    /// It has named a `home`, so it connects again by itself. Any other is never refused for its rate, only read more slowly.
+    can_return: bool,
 }
 
 impl Session {
     /// Sends the welcome and enters the room in one step, so that no change falls between them.
     pub async fn join(mut handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
         let since = hello.since.as_deref().map(|since| parse_version("since", since)).transpose()?;
+        let can_return = hello.home.is_some();
         if let Some(since) = since.as_ref().filter(|_| !hello.write_only && !hello.stale) {
             // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
             handle.await_version(since, SINCE_WAIT_MS).await.ok();
@@ -79,10 +86,13 @@ impl Session {
         let returned = since.is_some().then(|| handle.api.core.clock().elapsed());
         let (doc, unit) = (handle.doc, handle.unit);
         let enter = |node: &mut Node, now| {
-            check_access(node, doc, &handle.caller)?;
+            let who = handle.caller.principal();
+            let role = Some(crate::firm::matters::role_view(node.allows(who, doc, Deed::Read)?));
             let (replicas, peer) = (views::replicas(node, now, doc), node.profile().name.clone());
+            let read_only = node.allows(who, doc, Deed::Edit).is_err();
             let others_unknown = node.has_unwatched_servers(doc);
             let (unsaved_ms, authors) = (node.unsaved_ms(now, doc), views::readers(node, doc));
+            let late_ms = node.late_ms();
             let (version, welcome) = node.read(now, doc, |document| {
                 let since = since.filter(|since| !hello.write_only && !document.is_far_back(since));
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
@@ -98,8 +108,11 @@ impl Session {
                     replicas,
                     others_unknown,
                     peer,
-                    read_only: handle.caller.0.read_only,
+                    read_only,
+                    role,
+                    trashed: views::is_trashed(document),
                     unsaved_ms,
+                    late_ms,
                 };
                 (version, welcome)
             })?;
@@ -126,6 +139,7 @@ impl Session {
             previous: None,
             written: Vec::new(),
             returned,
+            can_return,
         })
     }
 
@@ -137,30 +151,51 @@ impl Session {
         frames.charge_to(account.clone());
         // A revocation that came during the welcome found nobody in the room.
         core.gate().recheck(&handle.caller.0, core.now().unix_ms)?;
-        let read = async {
-            let mut frame = Bytes::copy_from_slice(first.as_bytes());
-            loop {
-                let mut messages = socket::text(&frame)?.lines().peekable();
-                while messages.peek().is_some() {
-                    self.returned.take_if(|returned| core.clock().elapsed() > *returned + RESENDING);
-                    let party = account.party_at(self.returned.map_or(Rank::Person, |_| Rank::CatchUp), Rank::Agent);
-                    let turn = async {
-                        account.wait_turn().await;
-                        core.schedule()
-                            .run(party, pin!(account.meter(frame.len(), self.take_turn(&mut messages))))
-                            .await
-                    };
-                    with_pulse(core, &outbox, PULSE_MS, pin!(turn)).await?;
-                    if messages.peek().is_some() {
-                        core.host().yield_now().await;
-                    }
-                }
-                drop(frame);
-                let Some(next) = frames.next(&outbox).await? else { return Ok(()) };
-                frame = next;
-            }
+        let (mut frame, mut stretch) = (Bytes::copy_from_slice(first.as_bytes()), Stretch::new(core.clock().elapsed()));
+        let is_agent = account.party().rank == Rank::Agent;
+        let is_full = || is_agent && core.schedule().is_crowded();
+        let advise = |stretch: &mut Stretch| {
+            stretch.advice(core.clock().elapsed(), is_full).inspect(|slow| outbox.send(&PeerMessage::Slow(*slow)));
         };
-        read.await
+        loop {
+            let mut messages = socket::text(&frame)?.lines().peekable();
+            while messages.peek().is_some() {
+                if self.can_return && stretch.is_overdrawn() {
+                    return Err(with_pulse(core, &outbox, PULSE_MS, Box::pin(self.refuse_the_rest())).await);
+                }
+                self.returned.take_if(|returned| core.clock().elapsed() > *returned + RESENDING);
+                let party = account.party_at(self.returned.map_or(Rank::Person, |_| Rank::CatchUp), Rank::Agent);
+                let turn = async {
+                    account.wait_turn().await;
+                    core.schedule().run(party, pin!(account.meter(frame.len(), self.take_turn(&mut messages)))).await
+                };
+                with_pulse_and(core, &outbox, PULSE_MS, pin!(turn), || advise(&mut stretch)).await?;
+                stretch.count_turn(core.clock().elapsed(), messages.peek().is_none(), is_full);
+                advise(&mut stretch);
+                if messages.peek().is_some() {
+                    core.host().yield_now().await;
+                }
+            }
+            drop(frame);
+            let mut next = pin!(frames.next(&outbox));
+            let next = match poll_immediate(&mut next).await {
+                Some(next) => next,
+                None => next.await.inspect(|_| stretch = Stretch::new(core.clock().elapsed())),
+            };
+            let Some(next) = next? else { return Ok(()) };
+            frame = next;
+        }
+    }
+
+    /// What was taken is saved first, so that the agent need not send it again.
+    async fn refuse_the_rest(&mut self) -> Failure {
+        let core = self.handle.api.core.clone();
+        let (refusal, until) = (core.schedule().refusal().await, core.clock().elapsed() + SAVING_WAIT);
+        while self.confirm() > 0 && core.clock().elapsed() < until {
+            core.clock().sleep(Duration::from_millis(PULSE_MS)).await;
+        }
+        core.flush();
+        refusal
     }
 
     async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {
@@ -206,8 +241,11 @@ impl Session {
                 return Ok(());
             }
             ClientMessage::Ping {} => {
-                let unsaved_ms = Some(self.handle.api.core.with(|node, now| node.unsaved_ms(now, self.handle.doc)));
-                self.outbox.send(&PeerMessage::Pong { unsaved_ms });
+                let pong = |node: &mut Node, now| PeerMessage::Pong {
+                    unsaved_ms: Some(node.unsaved_ms(now, self.handle.doc)),
+                    late_ms: node.late_ms(),
+                };
+                self.outbox.send(&self.handle.api.core.drive(pong));
                 return Ok(());
             }
             ClientMessage::Hello(_) => return Err(Failure::bad("a connection takes one hello")),
@@ -225,7 +263,7 @@ impl Session {
     /// back. So its name is held until a second machine has it.
     async fn open(&mut self, open: &Open) -> Result<()> {
         let (handle, label) = (&self.handle, (!open.automatic).then_some(open.label.as_str()));
-        handle.caller.require_writer()?;
+        handle.require(Deed::Edit)?;
         let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
         let is_saved = saved(&handle.api, handle.doc, opening, OPEN_WAIT_MS).await?;
         (self.run, self.resumed) = (Some(opening.run), None);
@@ -256,13 +294,22 @@ impl Session {
         let request = EditRequest { run: Some(run), base: Some(&base), steps: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
         // An editor that merges others' changes into its last edit stays near wherever that was made.
+        let is_near = |document: &mut Document| edit.merge || !document.is_far_to_edit(&base);
+        let at_once = |node: &mut Node, now, writer: &Writer| {
+            let is_light = node.read(now, doc, |it| is_near(it) && write::needs_no_draft(it, &request))?;
+            is_light.then(|| write::commit(node, now, doc, writer, &request, None)).transpose()
+        };
+        if self.write((edit.n, edit.more), (run, &base), builds_on, None, at_once).await? {
+            return Ok(());
+        }
         if !edit.merge {
             self.handle.bring_near(&base).await?;
         }
         let draft = write::draft(&self.handle, &request).await?;
-        let make =
-            |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_deref());
-        self.write((edit.n, edit.more), (run, &base), builds_on, None, make).await
+        let make = |node: &mut Node, now, writer: &Writer| {
+            write::commit(node, now, doc, writer, &request, draft.as_deref()).map(Some)
+        };
+        Box::pin(self.write((edit.n, edit.more), (run, &base), builds_on, None, make)).await.map(drop)
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
@@ -273,9 +320,10 @@ impl Session {
         let (doc, request) =
             (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
         let draft = write::draft_undo(&self.handle, [first, last], undo.redo, |_, _| Ok(request)).await?;
-        let make =
-            |node: &mut Node, now, writer: &Writer| edits::apply_undo(node, now, doc, writer, &request, draft.as_ref());
-        self.write((undo.n, undo.more), (run, &base), None, Some([first, last]), make).await
+        let make = |node: &mut Node, now, writer: &Writer| {
+            edits::apply_undo(node, now, doc, writer, &request, draft.as_ref()).map(Some)
+        };
+        self.write((undo.n, undo.more), (run, &base), None, Some([first, last]), make).await.map(drop)
     }
 
     /// The run and the base of a request, from what it names and what came before it.
@@ -286,7 +334,7 @@ impl Session {
         merge: bool,
         previous: Option<ChangeId>,
     ) -> Result<(RunId, Version)> {
-        self.handle.caller.require_writer()?;
+        self.handle.require(Deed::Edit)?;
         if let Some(run) = run.map(parse_run).transpose()?
             && self.run.replace(run) != Some(run)
         {
@@ -307,19 +355,19 @@ impl Session {
         Ok((run, base))
     }
 
-    /// `undone` has the ends of what a Ctrl-Z or a redo names.
+    /// `undone` has the ends of what a Ctrl-Z or a redo names. Says whether `make` wrote, which it may leave to a later call.
     async fn write(
         &mut self,
         (n, more): (u64, bool),
         (run, base): (RunId, &Version),
         builds_on: Option<ChangeId>,
         undone: Option<[ChangeId; 2]>,
-        make: impl Fn(&mut Node, Time, &Writer) -> Result<ChangeId>,
-    ) -> Result<()> {
+        make: impl Fn(&mut Node, Time, &Writer) -> Result<Option<ChangeId>>,
+    ) -> Result<bool> {
         let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
         let (needs, doc) = ((Some(run), Some(base)), handle.doc);
         let make = |node: &mut Node, now| {
-            let id = make(node, now, writer)?;
+            let Some(id) = make(node, now, writer)? else { return Ok(None) };
             let own = node.read(now, handle.doc, |document| {
                 let kept = undone.and_then(|[first, last]| document.left_by_undo(&first, &last).ok());
                 let adjusted = document.is_adjusted(&id);
@@ -329,7 +377,7 @@ impl Session {
             })??;
             let adjusted = own.adjusted;
             handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(own));
-            Ok((id, adjusted))
+            Ok(Some((id, adjusted)))
         };
         let mut written = handle.write(needs, wait_ms(None), make).await;
         // A client that is told `run_closed` makes its edit again in another run, so no peer may have taken it in this one.
@@ -350,12 +398,12 @@ impl Session {
             };
             written = Box::pin(handle.write(needs, wait_ms(None), again)).await;
         }
-        let (change, adjusted) = written?;
+        let Some((change, adjusted)) = written? else { return Ok(false) };
         self.previous = (!adjusted).then_some(change);
         // A change is saved only with all its ancestors, so one confirmation covers a chain.
         self.written.pop_if(|(_, last)| Some(*last) == builds_on);
         self.written.push((n, change));
-        Ok(())
+        Ok(true)
     }
 
     fn say(&self, message: &PeerMessage) {

@@ -6,6 +6,7 @@
 //!
 //! One [`Schedule`] belongs to one event loop, and knows of no other.
 
+mod haste;
 mod queues;
 pub(crate) mod room;
 mod rounds;
@@ -23,6 +24,7 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use retract_api::{Code, limits};
 
+use self::haste::Haste;
 use self::queues::{Queues, Stage, Ticket};
 use self::rounds::Rounds;
 use self::workers::Workers;
@@ -143,6 +145,7 @@ struct Shared {
 
 struct State {
     rounds: Rounds,
+    haste: Haste,
     workers: Workers,
     tickets: u64,
     /// The task in [`Schedule::drive`], while it has nobody to call.
@@ -175,7 +178,15 @@ impl Schedule {
         // The most is enough for the longest text to come back from Word.
         let job_bytes = (memory_bytes / 2).clamp(limits::JOB_BYTES, limits::JOB_BYTES.saturating_mul(4));
         let (rounds, workers, last_refusal) = (Rounds::default(), Workers::new(workers), Duration::ZERO);
-        let state = Mutex::new(State { rounds, workers, tickets: 0, driver: None, refused: 0, last_refusal });
+        let state = Mutex::new(State {
+            rounds,
+            haste: Haste::default(),
+            workers,
+            tickets: 0,
+            driver: None,
+            refused: 0,
+            last_refusal,
+        });
         Self(Arc::new(Shared { clock, job_bytes, state }))
     }
 
@@ -189,18 +200,34 @@ impl Schedule {
             });
             anyone_waits.await;
             yield_now().await;
-            self.state().rounds.begin();
+            let (is_hurried, rounds) = (self.is_hurried(), &mut self.state().rounds);
+            rounds.is_hurried = is_hurried;
+            rounds.begin();
         }
     }
 
     /// A turn of the loop is ending.
     pub(crate) fn note_flush(&self) {
-        self.state().rounds.end_if_all_are_served();
+        let (now, state) = (self.0.clock.elapsed(), &mut *self.state());
+        state.rounds.is_hurried = state.haste.lasts(now);
+        state.rounds.end_if_all_are_served();
     }
 
-    /// Makes rounds so much longer, for a host that has made its ticks so.
-    pub fn stretch_rounds(&self, stretch: Duration) {
-        self.state().rounds.stretch = stretch;
+    /// A revert is passing through. Rounds are short for a moment, and the host should not sleep between them.
+    pub(crate) fn hurry(&self) {
+        let (now, state) = (self.0.clock.elapsed(), &mut *self.state());
+        state.haste.begin(now);
+        state.rounds.is_hurried = state.haste.lasts(now);
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.state().haste.lasts(self.0.clock.elapsed())
+    }
+
+    /// For a host that batches its work in ticks while it `is_busy`, and has made those so much longer.
+    pub fn follow_ticks(&self, is_busy: bool, stretch: Duration) {
+        let state = &mut *self.state();
+        (state.haste.is_of_use, state.rounds.stretch) = (is_busy, stretch);
     }
 
     pub fn pressure(&self) -> Pressure {
@@ -314,12 +341,24 @@ impl Schedule {
                 waited += rank.patience();
             }
         }
+        Err(self.refusal().await)
+    }
+
+    /// Whether so many authors wait, for the loop or for workers, that agents should send less.
+    pub(crate) fn is_crowded(&self) -> bool {
+        let state = self.state();
+        let authors = |queues: &Queues| Rank::ALL.into_iter().map(|rank| queues.authors(rank)).sum::<usize>();
+        authors(&state.rounds.queues).max(authors(&state.workers.queues)) >= CROWD
+    }
+
+    /// Ends when the refusal may leave.
+    pub(crate) async fn refusal(&self) -> Failure {
         let (delay, retry_after) = self.book_refusal();
         self.0.clock.sleep(delay).await;
         let retry_after_ms = retry_after.as_millis() as u32;
         let message =
             format!("this peer is overloaded, and has not begun the request; try again in {retry_after_ms} ms");
-        Err(Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms)))
+        Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after_ms))
     }
 
     /// How long the refusal waits, and then its client. The more are refused, the longer both do.

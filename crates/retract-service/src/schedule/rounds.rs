@@ -10,6 +10,7 @@ use super::queues::{Queues, Stage};
 
 /// Each round has a commit and a frame for each link of its own, so shorter ones carry less. See journal/overload.md.
 const ROUND: Duration = Duration::from_millis(2);
+const HURRIED_ROUND: Duration = Duration::from_micros(400);
 /// However busy the ranks above it are, each gets one part in so many.
 const FLOOR: u32 = 10;
 /// What a slice costs is known only afterwards. So a round calls as many as would have filled the last, and so many more.
@@ -21,6 +22,7 @@ const HANDSHAKE_CALLS: usize = 32;
 pub(super) struct Rounds {
     pub queues: Queues,
     pub stretch: Duration,
+    pub is_hurried: bool,
     spent: Duration,
     served: usize,
     /// In nanoseconds. A rank that has some may run although the round is spent.
@@ -31,7 +33,7 @@ pub(super) struct Rounds {
 
 impl Rounds {
     fn length(&self) -> Duration {
-        ROUND + self.stretch
+        if self.is_hurried { HURRIED_ROUND } else { ROUND + self.stretch }
     }
 
     fn is_held(&self, rank: Rank, stage: Stage) -> bool {
@@ -47,6 +49,7 @@ impl Rounds {
     pub fn may_run(&self, rank: Rank, stage: Stage, is_called: bool) -> bool {
         match is_called {
             _ if self.is_held(rank, stage) => false,
+            _ if self.is_hurried && rank == Rank::Revert => true,
             true => self.spent < self.length() || self.credit[rank as usize] > 0,
             false => self.spent < self.length() && self.first_waiting().is_none_or(|first| first > (rank, stage)),
         }

@@ -88,6 +88,19 @@ impl Loop {
 }
 
 #[test]
+fn a_passing_revert_ends_the_round_however_long_strain_has_made_it() {
+    for (is_hurried, served) in [(false, 10), (true, 1)] {
+        let mut peer = Loop::new();
+        peer.schedule.follow_ticks(true, 9 * MS);
+        peer.ask(Rank::Person, 1, MS);
+        is_hurried.then(|| peer.schedule.hurry());
+        (2..=10).for_each(|author| peer.ask(Rank::Person, author, MS));
+        assert_eq!(peer.ended.borrow().len(), served);
+        assert_eq!(peer.finish().len(), 10);
+    }
+}
+
+#[test]
 fn whatever_waits_a_revert_is_served_in_the_next_round_and_every_request_is_answered() {
     for seed in 0..50 {
         let (mut rng, mut peer, mut asked) = (fastrand::Rng::with_seed(seed), Loop::new(), 0);

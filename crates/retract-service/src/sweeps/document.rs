@@ -64,6 +64,11 @@ pub(super) async fn take_step(
         Some(seen) => Handle::open_as_of(api, caller, doc, read, seen).await?,
         None => Handle::open(api.clone(), caller.clone(), doc, read).await?,
     };
+    if !handle.with(|node, _| Ok(node.summary(doc).is_some_and(|it| it.filing.is_in(plan.matter)))).await?
+        && request.action == SweepAction::Revert
+    {
+        return Err(Failure::new(Code::Forbidden, "this document is not in the sweep's matter"));
+    }
     let scope = match &request.scope {
         Some(scope) => parse_scope(scope)?,
         None => plan.sightings(api).await?.iter().map(|sighting| sighting.of(doc)).collect(),
@@ -87,6 +92,10 @@ impl Visit<'_> {
     /// A server that this replica could not ask may hold more of the author's work, and `error` then says so.
     async fn make(&self, (action, key): Deed<'_>) -> Result<SweptDoc> {
         let Self { handle, plan, .. } = self;
+        // A dry run shows what its sender's sweep would take.
+        if action != SweepAction::Look || !handle.caller.0.read_only {
+            handle.require(retract_sync::Deed::TakeBack)?;
+        }
         if action != SweepAction::Look {
             rights::require_taking_back(&handle.caller, &plan.author)?;
             if let Err(refusal) = plan.require_steering(&handle.caller) {
@@ -123,7 +132,7 @@ impl Visit<'_> {
     /// Nothing is left once the sweep has been undone or called off here.
     fn progress(&self, node: &mut Node, now: Time) -> Result<Progress> {
         let (doc, keys) = (self.handle.doc, self.plan.keys());
-        let is_restricted = node.summary(doc).is_some_and(|summary| !summary.access.is_empty());
+        let is_restricted = node.summary(doc).is_some_and(|summary| summary.is_restricted());
         let holders = node.servers_holding(doc);
         let unharmed = holders.iter().copied().filter(|peer| node.has_lost_nothing(*peer)).collect();
         let silent = self.scope.iter().flat_map(|sighting| &sighting.silent).copied();
@@ -170,26 +179,24 @@ impl Visit<'_> {
     /// Writes the next part, if there is work left to take.
     async fn take_back(&self) -> Result<Progress> {
         let Self { handle, plan, .. } = self;
-        let (done, left) = handle.with(|node, now| self.progress(node, now)).await?;
-        if left.take.is_empty() {
-            return Ok((done, left));
-        }
-        let (selection, key) = (plan.work().selection(left.take), Some(plan.keys().of(done.len())));
-        if reverts::make_if_slow(handle, &selection, &Default::default(), &plan.reason, key).await?.is_some() {
-            handle.note_written();
-        }
         // An undo may have come meanwhile, and a part that another replica made may leave some of the work.
         loop {
             let write = |node: &mut Node, now| {
                 let (done, left) = self.progress(node, now)?;
                 let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
                 let (selection, key) = (plan.work().selection(left.take.clone()), Some(plan.keys().of(done.len())));
-                let make =
-                    || node.write_revert(now, handle.doc, |document| document.revert(&selection, &signature, key));
-                Ok(((!left.take.is_empty()).then(make).transpose()?, signature, (done, left)))
+                let by = signature.clone();
+                let make = move |document: &mut Document| document.revert(&selection, &by, key);
+                let tried = (!left.take.is_empty()).then(|| reverts::write_in_a_hurry(node, now, handle.doc, &make));
+                Ok((tried.transpose()?, (make, key, signature), (done, left)))
             };
-            let (made, signature, (mut done, left)) = handle.with(write).await?;
-            let Some(part) = made else { return Ok((done, left)) };
+            let (tried, (make, key, signature), (mut done, left)) = handle.with(write).await?;
+            let Some(made) = tried else { return Ok((done, left)) };
+            let Some(part) = made else {
+                reverts::write_on_copy(handle, make, key).await?;
+                handle.note_written();
+                continue;
+            };
             handle.note_written();
             if handle.read(|document| Ok(document.signature(part.run) == Some(&signature))).await? {
                 done.push(vec![part]);

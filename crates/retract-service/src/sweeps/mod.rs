@@ -17,12 +17,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use http::{HeaderMap, Request, header};
-use http_body_util::BodyExt;
 use retract_api::{
-    Code, ErrorReply, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
-    headers, limits,
+    Code, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep, headers,
+    limits,
 };
-use retract_sync::DocId;
+use retract_sync::{Denial, DocId};
 use retract_text::{ChangeId, Version};
 
 pub(crate) use self::bounds::watch_records;
@@ -32,6 +31,7 @@ use self::plan::{Plan, pack_preview, pack_question, pack_scope, parse_preview, p
 pub use self::sighting::missed_by;
 use self::sighting::{Purpose, Scope, Sighting, may_select};
 use self::surveys::{Surveyed, survey};
+use crate::access_log::Visit;
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::saved;
@@ -52,19 +52,36 @@ pub(super) async fn start(
     sharing::check_author(&request.author)?;
     check_name("reason", &request.reason)?;
     let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
-    let SweepRequest { author, reason, key, dry_run, previewed, spare_accepted: spares_accepted, .. } = request;
+    let SweepRequest { author, reason, key, dry_run, previewed, spare_accepted: spares_accepted, task, .. } = request;
+    task.as_deref().map(crate::runs::check_task).transpose()?;
     let author = sharing::known_as(&api, &caller, author).await?;
-    let content =
-        (if spares_accepted { "sparing sweep" } else { "sweep" }, &author, since_ms, until_ms, &reason, &previewed);
+    let matter = OptionFuture::from(request.matter.as_deref().map(|it| crate::firm::find_matter(&api, &caller, it)));
+    let matter = matter.await.transpose()?;
+    let call = if spares_accepted { "sparing sweep" } else { "sweep" };
+    let call = task.as_ref().map_or(call.to_owned(), |task| format!("{call} of {task}"));
+    let call = matter.map_or(call.clone(), |matter| format!("{call} in {matter}"));
+    let content = (call, &author, since_ms, until_ms, &reason, &previewed);
     let stored_key = caller.key(key.as_deref(), &content)?;
-    let plain_key = key.as_deref().filter(|_| previewed.is_none() && !spares_accepted);
+    let plain_key =
+        key.as_deref().filter(|_| previewed.is_none() && !spares_accepted && task.is_none() && matter.is_none());
     let first_releases_key = caller.key(plain_key, &("sweep", &author, since_ms, until_ms))?;
     let previewed = previewed.map(|preview| parse_preview(&author, &preview)).transpose()?;
     let nonce = key
         .as_ref()
         .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
     let is_reviewers = rights::is_reviewer(&caller);
-    let plan = Plan { nonce, author, since_ms, until_ms, reason, is_reviewers, spares_accepted, early_name: None };
+    let plan = Plan {
+        nonce,
+        author,
+        since_ms,
+        until_ms,
+        reason,
+        is_reviewers,
+        spares_accepted,
+        task,
+        matter,
+        early_name: None,
+    };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
     let found = sweeper.survey().await?;
@@ -303,7 +320,9 @@ impl Sweeper {
                     if matters { Progress::Told(swept.into()) } else { Progress::NothingToTell }
                 }
                 // The replica holds all that the copies which listed it did, so the caller is shut out now.
-                (Err(failure), _) if failure.code() == Code::Forbidden => Progress::NothingToTell,
+                (Err(failure), _) if failure.code() == Code::Forbidden && !sweeper.leaves_open(&failure) => {
+                    Progress::NothingToTell
+                }
                 (Err(failure), Progress::Told(doc)) => Progress::Told(failed(SweptDoc::clone(doc), failure).into()),
                 (Err(_), _) => Progress::Hidden,
             };
@@ -311,11 +330,19 @@ impl Sweeper {
         futures_util::stream::iter(steps.into_iter().enumerate()).for_each_concurrent(AT_ONCE, visit).await;
     }
 
+    /// Whether a refusal leaves work undone in a document that the caller can open. A look lists only what they could take.
+    fn leaves_open(&self, refusal: &Failure) -> bool {
+        self.action != SweepAction::Look && refusal.0.message == Denial::Role.to_string()
+    }
+
     async fn visit(&self, (doc, scope, seen): Step) -> Result<SweptDoc> {
         rights::require_good_token(&self.api, &self.caller)?;
         let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
         let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
-        let (parts, ()) = request.expect("names are URL-safe").into_parts();
+        let (mut parts, ()) = request.expect("names are URL-safe").into_parts();
+        self.headers
+            .get(headers::ADDRESS)
+            .inspect(|&address| _ = parts.headers.insert(headers::ADDRESS, address.clone()));
         let seen = (!seen.heads().is_empty()).then(|| seen.to_string());
         let step = SweepStep {
             action: self.action,
@@ -325,15 +352,15 @@ impl Sweeper {
             wait_ms: None,
         };
         let Some(response) = relay::pass_on(&self.api, &parts, &to_json(&step).into()).await? else {
-            return document::take_step(&self.api, &self.caller, (doc, &Read::default()), &self.plan, step).await;
+            let swept = document::take_step(&self.api, &self.caller, (doc, &Read::default()), &self.plan, step).await;
+            let status = swept.as_ref().map_or_else(|failure| failure.code().status(), |_| 200);
+            Visit { doc: Some(doc), ..Visit::new("sweepDoc", &parts.headers) }.log(
+                &self.api.core,
+                status,
+                Some(&self.caller.0),
+            );
+            return swept;
         };
-        let succeeded = response.status().is_success();
-        let broken = || Failure::new(Code::Unavailable, "the replica's answer broke off");
-        let bytes = response.into_body().collect().await.map_err(|_| broken())?.to_bytes();
-        if succeeded {
-            return serde_json::from_slice(&bytes).map_err(|_| broken());
-        }
-        Err(serde_json::from_slice(&bytes)
-            .map_or_else(|_| broken(), |reply: ErrorReply| Failure(Box::new(reply.error))))
+        relay::read_reply(response).await
     }
 }

@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use retract_api::Code;
-use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, SweepKeys, attribute};
+use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, MatterId, Need, NewDocument, SweepKeys, attribute};
 use retract_text::{AuthorKind, ChangeId, Document, Key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ use crate::{Api, rights};
 /// Each starts a kind of packed text, and carries its format's version.
 const NAME: &str = "s4";
 const SPARING_NAME: &str = "u4";
+const NARROWED_NAME: &str = "t4";
+/// Comes before any of those, with the matter that the sweep is limited to.
+const IN_MATTER: &str = "m";
 const SIGHTING: &str = "r4";
 const SCOPE: &str = "c2";
 const PREVIEW: &str = "p2";
@@ -62,7 +65,9 @@ pub fn pack_preview(author: &str, sighting: &Sighting) -> String {
 
 pub fn parse_preview(author: &str, preview: &str) -> Result<Sighting> {
     let early = || Some((unpack(EARLY_PREVIEW, preview)?, Sighting::blind()));
-    let unpacked = unpack::<(String, Sighting)>(PREVIEW, preview).or_else(early).filter(|(of, _)| of == author);
+    let unpacked = unpack::<(String, Sighting)>(PREVIEW, preview)
+        .or_else(early)
+        .filter(|(of, _)| retract_prose::is_same_name(of, author));
     let wrong = || Failure::bad("`previewed` must be the `preview` of a dry run for the same author");
     unpacked.map(|(_, sighting)| Sighting { purpose: Purpose::Start, ..sighting }).ok_or_else(wrong)
 }
@@ -91,6 +96,12 @@ pub struct Plan {
     /// Its name's first letter says so.
     #[serde(skip)]
     pub spares_accepted: bool,
+    /// So does this.
+    #[serde(skip)]
+    pub task: Option<String>,
+    /// So does the start of its name.
+    #[serde(skip)]
+    pub matter: Option<MatterId>,
     /// The name that an earlier release gave it. Such a sweep may have no record.
     #[serde(skip)]
     pub early_name: Option<String>,
@@ -98,21 +109,41 @@ pub struct Plan {
 
 impl Plan {
     pub fn name(&self) -> String {
-        self.early_name.clone().unwrap_or_else(|| pack(if self.spares_accepted { SPARING_NAME } else { NAME }, self))
+        let limit = self.matter.map(|matter| format!("{IN_MATTER}{matter}")).unwrap_or_default();
+        let name = match &self.task {
+            Some(task) => pack(NARROWED_NAME, &(self, self.spares_accepted, task)),
+            None => pack(if self.spares_accepted { SPARING_NAME } else { NAME }, self),
+        };
+        self.early_name.clone().unwrap_or(limit + &name)
     }
 
     pub fn parse(name: &str) -> Result<Self> {
+        let limit = name.strip_prefix(IN_MATTER).and_then(|rest| rest.split_at_checked(2 * size_of::<MatterId>()));
+        let (matter, name) = limit.and_then(|(id, rest)| Some((Some(id.parse().ok()?), rest))).unwrap_or((None, name));
         let early = |(nonce, author, since_ms, until_ms, _, reason): (_, _, _, _, u64, _)| {
             let (is_reviewers, early_name) = (is_early_reviewers(name), Some(name.to_owned()));
-            Self { nonce, author, since_ms, until_ms, reason, is_reviewers, spares_accepted: false, early_name }
+            Self {
+                nonce,
+                author,
+                since_ms,
+                until_ms,
+                reason,
+                is_reviewers,
+                spares_accepted: false,
+                task: None,
+                matter,
+                early_name,
+            }
         };
         let sparing = || unpack(SPARING_NAME, name).map(|plan| Self { spares_accepted: true, ..plan });
+        let narrowed = |(plan, spares_accepted, task)| Self { spares_accepted, task: Some(task), ..plan };
         let plan = unpack(NAME, name)
+            .or_else(|| unpack(NARROWED_NAME, name).map(narrowed))
             .or_else(sparing)
             .or_else(|| EARLY_NAMES.iter().find_map(|it| unpack(it, name)).map(early));
         let plan = plan.ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
         check_name("author", &plan.author)?;
-        check_name("reason", &plan.reason).map(|()| plan)
+        check_name("reason", &plan.reason).map(|()| Self { matter, ..plan })
     }
 
     /// Of an open record. Also gives whoever began the sweep, as a caller who may read no document.
@@ -121,7 +152,7 @@ impl Plan {
         let by = record.signature(write.run)?;
         let kind = if by.kind == AuthorKind::Agent { Kind::Agent } else { Kind::Person };
         let claims = Claims { docs: Some(Vec::new()), ..Claims::issue(&by.author, kind, 0, 0) };
-        Some((Self::parse(write.value).ok()?, Caller(claims.into())))
+        Some((Self::parse(write.value).ok()?, Caller::new(claims.into())))
     }
 
     /// For all but a look.
@@ -137,6 +168,7 @@ impl Plan {
 
     pub fn keys(&self) -> SweepKeys {
         let content = String::from_utf8(to_json(&(&self.author, self.since_ms, self.until_ms))).expect("JSON is UTF-8");
+        let content = content + self.task.as_deref().unwrap_or_default();
         SweepKeys { name: URL_SAFE_NO_PAD.encode(self.nonce) + if self.is_reviewers { "!" } else { "" }, content }
     }
 
@@ -152,6 +184,7 @@ impl Plan {
             since_ms: self.since_ms,
             until_ms: self.until_ms,
             spares_accepted: self.spares_accepted,
+            task: self.task.clone(),
         }
     }
 

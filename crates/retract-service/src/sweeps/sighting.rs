@@ -244,7 +244,7 @@ impl Judge<'_> {
         if document.is_taken_back(step) || self.parts.iter().any(|&part| has_seen(document, part, undo.change)) {
             return None;
         }
-        Some(match undo.signature.author == author {
+        Some(match retract_prose::is_same_name(&undo.signature.author, author) {
             true if !follows(document, step, self.parts) => Verdict::Take,
             // The dry run listed the run as it stood then.
             _ if is_listed && self.parts.is_empty() => Verdict::Take,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_sync::{DocId, Filter, PeerId};
+use retract_sync::{DocId, Filter, PeerId, Scope};
 use retract_text::Version;
 
 use super::plan::Plan;
@@ -44,12 +44,13 @@ impl Surveyed {
 /// Asks about every document, whoever may read it. The copies that have the author's work may be those that lack the
 /// caller's share, and another reviewer may resume the sweep.
 pub(super) async fn survey(api: &Api, caller: &Caller, plan: &Plan) -> Result<Surveyed> {
-    let filter = Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() };
+    let scope = Scope { matter: plan.matter, ..Scope::default() }.into();
+    let filter = Filter { author: Some((plan.author.clone(), plan.since_ms)), scope, ..Filter::default() };
     // A backup that is awaited may restrict any document.
     let is_gathering = api.core.peek(|node| node.is_gathering());
     let mut all = find_all(api, caller, filter.clone()).await?;
     let is_in_doubt = |(doc, listing): &(DocId, retract_sync::Listing)| {
-        !caller.covers(*doc) || ((listing.restricted || is_gathering) && !caller.is_admin())
+        !caller.covers(*doc) || caller.0.matter.is_some() || listing.restricted || (is_gathering && !caller.is_admin())
     };
     let mut docs = BTreeMap::from_iter(all.docs.iter().map(|(doc, listing)| (*doc, (listing.seen.clone(), None))));
     if all.docs.iter().any(is_in_doubt) {

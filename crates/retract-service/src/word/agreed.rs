@@ -1,12 +1,16 @@
 //! Words that a reply adds where we have added them too. Their run deletes our copy, so that the words show once, and stay
-//! until both runs are taken back.
+//! until both runs are taken back. Additions that overlap, as `prior written` and `written and signed`, are joined so.
 
 use std::ops::Range;
 
-use retract_text::{Edit, Marked, RunId, Step, Traced, Unit, Version};
+use retract_text::{Edit, Marked, Passage, RunId, Step, Traced, Unit, Version};
+use rustc_hash::FxHashSet;
 
 use super::outside::Scribe;
 use crate::failure::Result;
+
+/// Words or paragraphs.
+const MOST_OVERLAPPING: usize = 200;
 
 /// Some bytes of the merged text that one side has added. `by` is their run, and `None` for any of ours.
 struct Addition {
@@ -47,6 +51,47 @@ struct Mending {
     run: RunId,
     gone: Range<usize>,
     moved: Option<Range<usize>>,
+    is_joined: bool,
+}
+
+/// Words that both sides have added at one place.
+pub struct Agreed {
+    pub words: String,
+    pub run: RunId,
+    /// Each added more, and the two additions now read as one, which neither side has seen.
+    pub is_joined: bool,
+}
+
+/// The most words that one text ends with and the other begins with. Paragraphs overlap only by whole ones.
+fn overlap<'a>(first: &'a str, second: &str) -> Option<&'a str> {
+    let has_lines = [first, second].iter().any(|it| it.contains('\n'));
+    let is_gap = |c: char| if has_lines { c == '\n' } else { c.is_whitespace() };
+    let (first, second) = (first.trim(), second.trim());
+    let ends = first.rmatch_indices(is_gap).take(MOST_OVERLAPPING).map(|(at, gap)| &first[at + gap.len()..]);
+    let begins = |end: &&str| second.strip_prefix(end).is_some_and(|rest| rest.starts_with(is_gap));
+    ends.filter(|end| !end.starts_with(char::is_whitespace)).filter(begins).last()
+}
+
+/// How their addition takes the place of the words that it shares with an end of ours.
+fn joined(text: &str, run: RunId, [ours, theirs]: [&Addition; 2]) -> Option<Mending> {
+    let [own, other] = [ours, theirs].map(|it| &text[it.bytes.clone()]);
+    let (words, are_last) = match [overlap(own, other), overlap(other, own)] {
+        [Some(last), first] if first.is_none_or(|it| it.len() < last.len()) => (last, true),
+        [last, Some(first)] if last.is_none_or(|it| it.len() < first.len()) => (first, false),
+        _ => return None,
+    };
+    let start = if are_last { own.trim_end().len() - words.len() } else { own.len() - own.trim_start().len() };
+    let (before, after) = (&own[..start], &own[start + words.len()..]);
+    // Theirs brings its own spaces. If ours lacks those, it has one on the other side, and the two are in order already.
+    let (lead, trail) = (&other[..other.len() - other.trim_start().len()], &other[other.trim_end().len()..]);
+    let (spaces, moved) = match (before.ends_with(lead) && after.starts_with(trail), are_last) {
+        (true, _) => ([lead.len(), trail.len()], Some(theirs.bytes.clone())),
+        _ if are_last != (ours.bytes.start < theirs.bytes.start) => return None,
+        (false, true) => ([before.len() - before.trim_end().len(), 0], None),
+        (false, false) => ([0, after.len() - after.trim_start().len()], None),
+    };
+    let start = ours.bytes.start + start;
+    Some(Mending { run, gone: start - spaces[0]..start + words.len() + spaces[1], moved, is_joined: true })
 }
 
 /// How their run leaves one copy of what two additions share, if those are at one place.
@@ -64,16 +109,32 @@ fn doubled(text: &str, [first, second]: [&Addition; 2]) -> Option<Mending> {
     if [own, other].iter().any(|it| it.contains(retract_word::OBJECT) || it.trim().is_empty()) {
         return None;
     } else if is_same || is_one_place && place_of(other, own.trim()).is_some() {
-        return Some(Mending { run, gone: ours.bytes.clone(), moved: None });
+        return Some(Mending { run, gone: ours.bytes.clone(), moved: None, is_joined: false });
     }
-    // We have added more, so their words go among ours.
-    let start = ours.bytes.start + place_of(own, other).filter(|_| is_one_place)?;
-    Some(Mending { run, gone: start..start + other.len(), moved: Some(theirs.bytes.clone()) })
+    is_one_place.then_some(())?;
+    // If we have added more, their words go among ours.
+    let Some(start) = place_of(own, other).map(|at| ours.bytes.start + at) else {
+        return joined(text, run, [ours, theirs]);
+    };
+    Some(Mending { run, gone: start..start + other.len(), moved: Some(theirs.bytes.clone()), is_joined: false })
+}
+
+/// Whether our addition beside their passage looks like another wording of theirs. Only a lawyer can choose between those.
+pub fn are_rivals(ours: &str, theirs: &Passage) -> bool {
+    let words = |text: &str| {
+        FxHashSet::from_iter(
+            text.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase),
+        )
+    };
+    let (own, other) = (words(ours), &words(&theirs.written) - &words(&theirs.original));
+    // Any two paragraphs have some words in common.
+    let least = if ours.contains('\n') { own.len().min(other.len()).div_ceil(2) } else { 0 };
+    own.intersection(&other).count() >= least.max(1)
 }
 
 impl Scribe<'_> {
-    /// `runs` have just been written on `base`, and are still open. Gives the words that both have added, each with their run.
-    pub fn agree(&mut self, base: &Version, runs: &[RunId]) -> Result<Vec<(String, RunId)>> {
+    /// `runs` have just been written on `base`, and are still open.
+    pub fn agree(&mut self, base: &Version, runs: &[RunId]) -> Result<Vec<Agreed>> {
         let now = self.document.version();
         let both = self.document.traced_pair([base, &now], &[], &[])?;
         let (text, all) = (&both[1].text, additions(&both, runs));
@@ -81,7 +142,7 @@ impl Scribe<'_> {
         let (mut done, mut kept, mut index) = (0, 0, 0);
         while let Some([first, second, ..]) = all.get(index..) {
             index += 1;
-            let Some(Mending { run, gone, moved }) = doubled(text, [first, second]) else { continue };
+            let Some(Mending { run, gone, moved, is_joined }) = doubled(text, [first, second]) else { continue };
             // Where a byte near it is once all are deleted.
             let chars = |at: usize| {
                 kept + text[done..at.min(gone.start)].chars().count() + text[gone.end..at.max(gone.end)].chars().count()
@@ -92,7 +153,7 @@ impl Scribe<'_> {
             }
             marked.push(Marked { text: &text[done..gone.start], inserted: None, deleted: None });
             marked.push(Marked { text: &text[gone.clone()], inserted: None, deleted: Some(run) });
-            agreed.push((text[gone.clone()].trim().to_owned(), run));
+            agreed.push(Agreed { words: text[gone.clone()].trim().to_owned(), run, is_joined });
             (kept, done, index) = (chars(gone.start), gone.end, index + 1);
         }
         if !agreed.is_empty() {

@@ -41,10 +41,10 @@ struct Job {
     to: Option<String>,
     stamp: Option<RunId>,
     is_dry: bool,
-    /// It is refused if it would tell the party what that has never had.
+    /// It is refused if it would tell the party what that has never had, or give it numbers that may not be meant.
     is_wary: bool,
-    /// Some server has yet to be upgraded.
-    keeps_styles: bool,
+    /// The reply may reach a server of release 492499d6.
+    has_old_server: bool,
     unit: Unit,
     warnings: Vec<FileWarning>,
     saved: bool,
@@ -54,7 +54,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     let ExportRequest { at, since, to, comments, confirm, dry_run, key, wait_ms } = request;
     if let Some(to) = &to {
         super::check_party("to", to)?;
-        handle.caller.require_writer()?;
+        handle.require(retract_sync::Deed::Edit)?;
         rights::require_person(&handle.caller, "send a document")?;
     }
     let key = handle.caller.key(key.as_deref(), &("export", &at, &since, &to, comments))?;
@@ -62,7 +62,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
     let replicas = handle.with(|node, now| Ok(views::replicas(node, now, handle.doc))).await?;
     let away = Vec::from_iter(replicas.into_iter().filter(|it| !it.in_touch).map(|it| it.peer)).join(", ");
     let out_of_touch = format!("This peer is out of touch with {away}, so it may lack edits that were saved there.");
-    let is_earlier = |member: &retract_sync::Member| !member.is_laptop() && member.is_of_earlier_release();
+    let is_old_server = |it: &retract_sync::Member| !it.is_laptop() && it.release.level < Level::SECOND;
     let mut job = Job {
         at: Version::default(),
         since: None,
@@ -72,7 +72,7 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         stamp: None,
         is_dry: dry_run,
         is_wary: false,
-        keeps_styles: handle.with(|node, _| Ok(node.members().any(is_earlier))).await?,
+        has_old_server: handle.with(|node, _| Ok(node.members().any(is_old_server))).await?,
         unit: handle.unit,
         warnings: Vec::from_iter((!away.is_empty()).then(|| warning(WarningKind::OutOfTouch, out_of_touch))),
         saved: true,
@@ -114,6 +114,25 @@ pub async fn export(handle: Handle, Body(request): Body<ExportRequest>) -> Resul
         (job.stamp, job.saved) = (Some(change.run), saved);
     }
     handle.study_in_turn(move |copy| job.run(copy).map(|it| Reply::written(it.saved, it).into_response())).await
+}
+
+/// The present version of a Word document without comments, in base64.
+pub async fn clean_file(handle: &Handle) -> Result<Option<String>> {
+    let job = Job {
+        at: handle.version_at(None).await?,
+        since: None,
+        comments: ExportedComments::None,
+        sender: NOBODY.to_owned(),
+        to: None,
+        stamp: None,
+        is_dry: false,
+        is_wary: false,
+        has_old_server: false,
+        unit: handle.unit,
+        warnings: Vec::new(),
+        saved: true,
+    };
+    handle.study_in_turn(move |copy| Ok(job.run(copy)?.docx)).await
 }
 
 /// Whether a file of this document went out with the highlights of its filled placeholders.
@@ -198,7 +217,6 @@ impl Job {
             threads: &threads,
             stamp: stamp.as_deref(),
             is_for_stranger,
-            keeps_styles: self.keeps_styles,
         };
         reserve(match (document.attachment(), self.is_dry) {
             (Some(_), true) => Bulk::of_version(&map, &state).to_read(),
@@ -219,20 +237,28 @@ impl Job {
         };
 
         if let Some(to) = to.filter(|_| self.is_wary) {
-            use retract_word::WarningKind::{HiddenText, UnreadContent};
-            let is_hidden = |it: &retract_word::Warning| matches!(it.kind, HiddenText | UnreadContent);
-            let mut secrets = Vec::from_iter(of_file.iter().filter(|it| is_hidden(it)).map(|it| it.message.clone()));
-            if let Some([file, _]) =
-                document.attachment().filter(|_| !secrets.is_empty() && senders.sent_first_file(&to))
-            {
-                let theirs = retract_word::open(file)?.warnings;
-                secrets.retain(|secret| theirs.iter().all(|own| own.message != *secret));
+            use retract_word::WarningKind::{BrokenCount, HiddenText, UnreadContent};
+            let mut doubts =
+                Vec::from_iter(of_file.iter().filter(|it| matches!(it.kind, HiddenText | UnreadContent | BrokenCount)));
+            // What the first file had is no secret from its sender, and its numbers are meant.
+            let may_be_old = |it: &retract_word::Warning| it.kind == BrokenCount || senders.sent_first_file(&to);
+            if let Some([file, _]) = document.attachment().filter(|_| doubts.iter().any(|it| may_be_old(it))) {
+                let first = retract_word::open(file)?.warnings;
+                doubts.retain(|it| !may_be_old(it) || first.iter().all(|own| own.message != it.message));
             }
+            let mut secrets = Vec::from_iter(doubts.into_iter().map(|it| it.message.clone()));
             let deletes = |base: &retract_word::State| {
                 retract_prose::diff(base.text(), state.text()).iter().any(|it| it.delete > 0)
             };
             if is_unsent && base.as_ref().is_some_and(deletes) {
                 secrets.insert(0, format!("The redline shows deleted words of a version that {to} never had."));
+            }
+            if document.attachment().is_none() {
+                secrets.extend(retract_word::doubtful_lists(&state).into_iter().map(|it| it.message));
+                let misread = self.has_old_server.then(|| retract_word::line_misread_earlier(&state)).flatten();
+                secrets.extend(misread.map(|line| {
+                    format!("A server that is not upgraded reads a line as {line}, so import the reply on one that is.")
+                }));
             }
             if !secrets.is_empty() {
                 let message =

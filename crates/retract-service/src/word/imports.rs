@@ -3,8 +3,8 @@
 //! Its changes are one plan. The last carries a key, writes `version/received`, and has a [`Record`] as `received/file`.
 //!
 //! A file counts once whoever imports it, since the holders first agree on a *claim*: `received/key`, under a key of the file's
-//! words and its base. That names the first caller's key, under which all plans for the file then compete, as do those of that
-//! caller's retries on peers of release e710879b. A repeat writes only `received/same`, under its caller's key.
+//! words and its base. That names the first caller's key, under which all plans for the file then compete.
+//! A repeat writes only `received/same`, under its caller's key.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use retract_word::{Bulk, Opened, Reply as Differences, Unapplied};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::agreed::{Agreed, are_rivals};
 use super::bases::{Base, Reading};
 use super::outside::{Hand, Scribe, Stretch};
 use crate::agreeing::Made;
@@ -57,7 +58,6 @@ pub(super) struct Returned {
 
 pub async fn import(handle: Handle, Body(request): Body<ImportRequest>) -> Result<Reply<Imported>> {
     let ImportRequest { docx, from, base, dry_run, key, wait_ms: wait } = request;
-    handle.caller.require_writer()?;
     super::check_party("from", &from)?;
     let (bytes, docx) = (docx.len(), Arc::new(docx));
     let read = move || {
@@ -257,14 +257,17 @@ impl Returned {
             not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at: *at });
         }
         let mut warnings = self.mark_crossings(&mut scribe, &runs, &version)?;
-        warnings.extend(agreed.into_iter().take(limits::FILE_COMMENTS).map(|(words, run)| FileWarning {
-            kind: WarningKind::UnsettledPlace,
-            message: format!(
-                "Both you and {} added “{words:.200}”. It shows once, and stays until both runs are taken back.",
-                self.from
-            ),
-            at: None,
-            run: Some(run.to_string()),
+        warnings.extend(agreed.into_iter().take(limits::FILE_COMMENTS).map(|Agreed { words, run, is_joined }| {
+            FileWarning {
+                kind: WarningKind::UnsettledPlace,
+                message: format!(
+                    "Both you and {} added “{words:.200}”. It shows once, and stays until both runs are taken back.{}",
+                    self.from,
+                    if is_joined { " Each added more, so read how the two additions now run together." } else { "" }
+                ),
+                at: None,
+                run: Some(run.to_string()),
+            }
         }));
         let record = Record {
             warnings,
@@ -297,7 +300,7 @@ impl Returned {
         self.opened.authors.iter().map(is_ours).collect()
     }
 
-    /// Opens a comment wherever they deleted words that we have edited since the base, or added what we added too.
+    /// Opens a comment wherever they deleted words that we have edited since the base, or added much of what we added.
     fn mark_crossings(&self, scribe: &mut Scribe, runs: &[RunId], theirs: &Version) -> Result<Vec<FileWarning>> {
         let (now, chars, mut warnings) = (scribe.document.version(), scribe.document.size().chars, Vec::new());
         let mut growth = 0u32;
@@ -312,10 +315,11 @@ impl Returned {
             let mut near = ours[ours.partition_point(|(own, _)| own.end + 1 < start)..]
                 .iter()
                 .take_while(|(own, _)| own.start <= end + 1);
-            near.any(|(own, words)| {
-                let words = words.trim_matches(|c: char| !c.is_alphanumeric());
+            near.any(|(own, added)| {
+                let words = added.trim_matches(|c: char| !c.is_alphanumeric());
                 deletes && own.start < end && start < own.end
                     || it.written.contains(words) && !it.original.contains(words)
+                    || are_rivals(added, it)
             })
         };
         for &run in runs.iter().filter(|_| !ours.is_empty()) {

@@ -7,9 +7,10 @@
 //! | `guard` | The edits that a Word document refuses |
 //! | `outside` | The runs and comments of those who wrote in a file |
 //! | `creating`, `exports`, `imports` | A file that comes in, goes out and comes back |
-//! | `agreed` | Words that a reply adds where we have added them too |
+//! | `agreed` | Words that a reply adds where we have added some too |
 //! | `bases` | What a returned file is compared with |
 //! | `parties` | What a party has had, and what it has written |
+//! | `sender` | Who sent the first file, if that is said after its import |
 
 mod agreed;
 mod bases;
@@ -21,6 +22,7 @@ pub mod imports;
 mod outside;
 mod parties;
 mod reading;
+pub mod sender;
 mod source;
 
 use base64::Engine as _;
@@ -76,7 +78,7 @@ fn warnings(all: Vec<retract_word::Warning>, offset: impl Fn(u32) -> Option<u32>
             Own::HiddenText => WarningKind::HiddenText,
             Own::StaleReference => WarningKind::StaleReference,
             Own::BrokenReference => WarningKind::BrokenReference,
-            Own::TypedReference => WarningKind::TypedReference,
+            Own::TypedReference | Own::BrokenCount => WarningKind::TypedReference,
             Own::StaleContents => WarningKind::StaleContents,
             Own::AcceptedChanges => WarningKind::AcceptedChanges,
             Own::UnreadContent => WarningKind::UnreadContent,

@@ -14,6 +14,7 @@ use crate::views;
 /// Who sent the files that the outside runs came in.
 pub struct Senders {
     first: Option<String>,
+    is_from_import: bool,
     of_returns: FxHashMap<RunId, Option<String>>,
 }
 
@@ -25,7 +26,13 @@ impl Senders {
             of_returns.extend(record.runs.into_iter().chain([run]).map(|run| (run, sender.clone())));
         }
         let first = document.writes_of(RECEIVED).into_iter().find(|write| !of_returns.contains_key(&write.run));
-        Self { first: first.as_ref().and_then(versions::party_of), of_returns }
+        let (is_from_import, first) = (first.is_some(), first.or_else(|| super::sender::naming(document)));
+        Self { first: first.as_ref().and_then(versions::party_of), is_from_import, of_returns }
+    }
+
+    /// The first file's sender, unless that was named later.
+    pub fn of_import(&self) -> Option<&str> {
+        self.first.as_deref().filter(|_| self.is_from_import)
     }
 
     pub fn sent_first_file(&self, party: &str) -> bool {
@@ -53,6 +60,8 @@ pub fn has_had(document: &mut Document, party: Option<&str>, version: &Version) 
         let writes = document.writes_of(name).into_iter().filter(|write| is_theirs(versions::party_of(write)));
         theirs.extend(writes.filter_map(|write| versions::named_by(document, write.run, name)));
     }
+    let named_later = super::sender::naming(document).filter(|write| is_theirs(versions::party_of(write)));
+    theirs.extend(named_later.as_ref().and_then(versions::version_in));
     theirs.extend(document.original().filter(|_| is_theirs(Senders::of(document).first)));
     if theirs.contains(version) {
         return Ok(true);
@@ -88,7 +97,7 @@ pub fn newcomers(document: &Document, authors: &[retract_word::Author]) -> Vec<b
 /// Whether a thread came in a party's file, and nobody has decided since if it is shared.
 pub fn is_a_partys(document: &Document, thread: &str) -> bool {
     let Ok(run) = thread.parse() else { return false };
-    let note = document.attribute_of(run, comments::THREADS).and_then(|it| serde_json::from_str::<Note>(it).ok());
+    let note = document.attribute_of(run, comments::THREADS).and_then(|it| Note::read(document, run, it));
     note.is_some_and(|note| note.from.is_some())
         && document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty()
 }

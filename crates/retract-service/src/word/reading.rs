@@ -77,15 +77,21 @@ impl Source {
     }
 
     pub fn page(&self) -> Result<Page> {
+        self.page_for_moves(true)
+    }
+
+    /// One that predicts the numbers after the moves of a run, which `relists` or not.
+    pub fn page_for_moves(&self, relists: bool) -> Result<Page> {
         let Some((map, state)) = self.open()? else { return Ok(self.text().into()) };
         let layout = Layout::new(&map, &state);
         let paragraphs = layout.paragraphs(0..u32::MAX).map(|one| describe(one, |at, len| (at, len)));
         let signed =
             layout.signed_stretches().into_iter().map(|(own, signs)| (own.start as usize..own.end as usize, signs));
+        let count = layout.counter();
         Ok(page_of(self.text().to_owned(), paragraphs.collect())
             .without_models(|at| layout.is_wrapped(at as u32))
             .with_signs(signed)
-            .with_counter(layout.counter()))
+            .with_counter(move |likes, moved| count(likes, if relists { moved } else { Vec::new() })))
     }
 
     /// The same edits, in which whole texts that were made from a view have lost its marks. `page` is this one's.

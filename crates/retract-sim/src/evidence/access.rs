@@ -1,4 +1,4 @@
-//! Revocations and removals. A server that is cut off may honour what it has not heard of. One that has just started
+//! Revocations, removals and walls. A server that is cut off may honour what it has not heard of. One that has just started
 //! must first have learnt what the servers in its reach knew then.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,7 @@ use crate::world::{SECOND, World};
 enum Bar {
     Token(Rc<str>),
     Author(DocId, String),
+    Wall,
 }
 
 #[derive(Default)]
@@ -58,6 +59,13 @@ impl World {
             self.rule("claims judged: revoked", exchange.by, flaw);
         }
         let (Revoked { unconfirmed, .. }, bar) = (exchange.reply(), Bar::Token(token.into()));
+        let ignorant = self.confirmed(exchange, &unconfirmed).into_iter().find(|peer| !self.knows_of(*peer, &bar));
+        let flaw = ignorant.map(|peer| format!("does not name p{peer}, which has yet to hear of a revocation"));
+        self.rule("claims judged: revoked", exchange.by, flaw);
+    }
+
+    /// The servers of which a reply says that they have stored something, by not naming them.
+    pub(super) fn confirmed(&self, exchange: &Exchange, unconfirmed: &[String]) -> Vec<usize> {
         let is_confirmed = |peer: &Peer| {
             // A twin that was taken for the member can have left the name of its own machine in the roster.
             let machine = |node: &retract_sync::Node| {
@@ -71,10 +79,8 @@ impl World {
             let is_named_as_twin = unconfirmed.contains(&machine) && self.peers.iter().any(is_twins);
             is_same && !unconfirmed.contains(&peer.config.me.machine) && !is_named_as_twin
         };
-        let is_ignorant = |&peer: &usize| is_confirmed(&self.peers[peer]) && !self.knows_of(peer, &bar);
-        let ignorant = self.evidence.founders.iter().copied().find(is_ignorant).filter(|_| !self.has_twin());
-        let flaw = ignorant.map(|peer| format!("does not name p{peer}, which has yet to hear of a revocation"));
-        self.rule("claims judged: revoked", exchange.by, flaw);
+        let founders = self.evidence.founders.iter().copied().filter(|_| !self.has_twin());
+        founders.filter(|peer| is_confirmed(&self.peers[*peer])).collect()
     }
 
     pub fn saved_revocations(&self) -> impl Iterator<Item = &Rc<str>> {
@@ -105,6 +111,7 @@ impl World {
         };
         let bars = revoked.keys().cloned().map(Bar::Token);
         let bars = bars.chain(removals.keys().map(|(doc, author)| Bar::Author(*doc, author.clone())));
+        let bars = bars.chain(self.evidence.screen.as_ref().map(|_| Bar::Wall));
         let witnesses = bars.filter(|_| !started.is_laptop()).map(|bar| {
             let others = (0..self.peers.len())
                 .filter(|&other| self.peers[other].id() != started.id() && self.peers[other].is_lasting_server());
@@ -124,6 +131,7 @@ impl World {
         let Some(process) = &self.peers[peer].process else { return false };
         match bar {
             Bar::Token(token) => process.core.gate().verify(token, EPOCH_MS).is_err(),
+            Bar::Wall => self.has_heard_of_wall(peer),
             Bar::Author(doc, author) => {
                 let removal = &self.evidence.access.removals[&(*doc, author.clone())];
                 !self.audit.tampered.contains(&peer) && self.peers[peer].durable(*doc).holds(removal)
@@ -147,8 +155,13 @@ impl World {
         }
     }
 
+    pub(super) fn witness_of_wall(&self, peer: usize) -> Option<usize> {
+        self.find_witness(peer, &Bar::Wall)
+    }
+
     /// `peer` has let the client into a document.
-    pub fn judge_admission(&mut self, peer: usize, doc: DocId, client: &Client) {
+    pub fn judge_admission(&mut self, peer: usize, doc: DocId, client: &Client, sent_us: u64) {
+        self.judge_passage(peer, doc, &client.claims.author, sent_us, "lets in");
         self.judge_author(peer, doc, &client.claims.author, "lets in");
     }
 
@@ -165,6 +178,7 @@ impl World {
             written.is_some_and(|written| fresh.iter().any(|change| written.changes.contains(change)))
         };
         if let Some(owner) = laptops.find(is_source).and_then(|(_, laptop)| laptop.config.me.owner.clone()) {
+            self.judge_passage(peer, doc, &owner, self.now.saturating_sub(SECOND), "takes changes from the laptop of");
             self.judge_author(peer, doc, &owner, "takes changes from the laptop of");
         }
     }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures_channel::mpsc;
 use futures_util::StreamExt;
 use http::Method;
-use retract_api::{EditReply, Receipt, RunOpened};
+use retract_api::{Code, DocList, EditReply, MatterSaved, Receipt, Recorded, RunOpened};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
 
-/// She is removed from each file sooner or later, and goes on trying. She may have a laptop.
+/// She is removed from each file sooner or later, or walled off from its matter, and goes on trying. She may have a laptop.
 pub(crate) const PARTNER: &str = "partner";
 /// The agent whose work is swept again and again.
 pub(super) const SCRIBE: &str = "scribe";
@@ -47,7 +47,7 @@ impl Inspector {
             dismissed: RefCell::default(),
         });
         if scenario.files > 0 {
-            (0..scenario.files).for_each(|_| sim.spawn(inspector.clone().keep_a_file()));
+            (0..scenario.files).for_each(|number| sim.spawn(inspector.clone().keep_a_file(number == 2)));
             sim.spawn(inspector.clone().dismiss());
             sim.spawn(inspector.clone().make_rounds());
             sim.spawn(inspector.clone().answer_the_door());
@@ -60,18 +60,48 @@ impl Inspector {
         self.sim.now() < self.scenario.busy_until
     }
 
-    async fn keep_a_file(self: Rc<Self>) {
+    /// Tries until the matter is saved.
+    async fn open_matter(&self, clerk: &Client) -> String {
+        let matter = json!({"name": "Merger", "members": {SCRIBE: "edit", PARTNER: "edit"}, "key": "matter"});
+        let open = Request::post("/v1/matters", matter);
+        loop {
+            if let Ok(MatterSaved { matter, saved: true, .. }) =
+                clerk.ask(clerk.any_server(), &open, Some(3 * SECOND)).await.result
+            {
+                self.sim.world().note_matter(name(&matter), None);
+                return matter;
+            }
+            self.sim.sleep(0..300 * MS).await;
+        }
+    }
+
+    /// Says whether the wall is saved. If not, the admin puts it up again.
+    async fn wall_off(&self, matter: &str) -> bool {
+        let wall = json!({"author": PARTNER, "walled": true, "key": "wall", "wait_ms": self.admin.any_wait_ms()});
+        let wall = Request::post(&format!("/v1/matters/{matter}/walls"), wall);
+        self.admin.ask(self.admin.any_server(), &wall, Some(8 * SECOND)).await.result.is_ok_and(|it: Recorded| it.saved)
+    }
+
+    async fn keep_a_file(self: Rc<Self>, is_in_matter: bool) {
         let (sim, clerk) = (&self.sim, Client::new(&self.sim, "clerk", Kind::Person));
         sim.sleep(0..if sim.chance(0.7) { SECOND } else { self.scenario.faults_until }).await;
-        let file = json!({"title": "File", "text": "Notes.", "authors": [SCRIBE, PARTNER]});
+        let matter = if is_in_matter { Some(self.open_matter(&clerk).await) } else { None };
+        let file = match &matter {
+            Some(matter) => json!({"title": "File", "text": "Notes.", "matter": matter}),
+            None => json!({"title": "File", "text": "Notes.", "authors": [SCRIBE, PARTNER]}),
+        };
         let doc = create(&clerk, file, &self.scenario).await;
+        matter.iter().for_each(|matter| sim.world().note_matter(name(matter), Some(doc)));
         self.files.borrow_mut().push(doc);
         let laptop = sim.world().laptop_of(PARTNER);
         laptop.into_iter().for_each(|laptop| sim.spawn(self.clone().work_on_laptop(laptop, doc)));
         let mut removal_us = Some(sim.draw(0..self.scenario.faults_until));
         while self.goes_on_after(4 * SECOND).await {
             let mut entry = clerk.any_server();
-            if removal_us.take_if(|at_us| *at_us < sim.now()).is_some() {
+            let is_due = removal_us.take_if(|at_us| *at_us < sim.now()).is_some();
+            if is_due && let Some(matter) = &matter {
+                removal_us = (!self.wall_off(matter).await).then_some(0);
+            } else if is_due {
                 let share = Request::post_in(doc, "/share", json!({"authors": [SCRIBE], "key": "out"}));
                 if let Some(Receipt { version, .. }) = clerk.send(&share, &mut entry, None).await {
                     sim.world().note_removal(doc, PARTNER, name(&version));
@@ -126,10 +156,12 @@ impl Inspector {
     async fn question(self: Rc<Self>, peer: usize) {
         let sim = &self.sim;
         let (doc, bearer) = (sim.pick(self.files.borrow().clone()), sim.pick(self.dismissed.borrow().clone()));
+        let walled = sim.world().walled_off();
         let read = |doc| Request::get_in(doc, "").with_query(&format!("stale={}", sim.chance(0.2)));
         let (client, request) = match (sim.draw(0..12), doc, &bearer) {
             (0 | 1, Some(doc), _) => (&self.admin, read(doc)),
-            (2 | 3, Some(doc), _) => (&self.partner, read(doc)),
+            (2 | 3, ..) if walled.is_some() && sim.chance(0.2) => (&self.partner, Request::get("/v1/docs")),
+            (2 | 3, Some(doc), _) => (&self.partner, read(walled.filter(|_| sim.chance(0.3)).unwrap_or(doc))),
             (4, Some(doc), _) => {
                 let client = bearer.as_ref().filter(|_| sim.chance(0.3)).unwrap_or(&self.partner);
                 return drop(Editor::connect(client, doc, peer).await);
@@ -141,6 +173,20 @@ impl Inspector {
             _ => (&self.admin, Request::get("/v1/cluster")),
         };
         client.ask::<Value>(peer, &request, Some(6 * SECOND)).await;
+    }
+
+    /// In a settled cluster, also one that was rebuilt from backups, every server keeps her from behind a saved wall.
+    pub async fn check_wall(&self) {
+        let Some(doc) = self.sim.world().walled_off() else { return };
+        let servers = self.sim.world().servers();
+        for peer in servers {
+            let read = self.partner.ask::<Value>(peer, &Request::get_in(doc, ""), None).await;
+            let list = self.partner.require::<DocList>(peer, &Request::get("/v1/docs")).await;
+            let is_listed = list.is_some_and(|list| list.docs.iter().any(|it| it.id == doc.to_string()));
+            let flaw =
+                (is_listed || read.refusal() != Some(Code::Forbidden)).then(|| "has lost a saved wall".to_owned());
+            self.sim.world().rule("claims judged: wall", peer, flaw);
+        }
     }
 
     /// In a settled cluster, every server refuses each token whose revocation was called saved.

@@ -7,6 +7,7 @@ mod access;
 mod doubt;
 mod inspector;
 mod missing;
+mod walls;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,6 +38,7 @@ pub(crate) struct Evidence {
     /// Each author's runs with a saved edit, and when the first was confirmed.
     work: BTreeMap<String, BTreeMap<(DocId, RunId), u64>>,
     access: access::Bars,
+    screen: Option<walls::Screen>,
     /// The servers that formed the cluster.
     pub founders: Vec<usize>,
     has_said_safe: bool,
@@ -84,6 +86,7 @@ impl World {
             (true, ["docs"]) if query.is_empty() && client.claims.kind == Kind::Admin => {
                 self.judge_list(by, &exchange.reply(), sent_us);
             }
+            (true, ["docs"]) => self.judge_listing(exchange),
             (true, ["docs", doc]) => {
                 let Doc { version, replicas, .. } = exchange.reply();
                 self.judge_read(by, name(doc), &name(&version), &replicas, sent_us);
@@ -104,12 +107,13 @@ impl World {
                 self.judge_sweep(by, author, &exchange.reply(), sent_us);
             }
             (false, ["cluster", "drain"]) => self.note_orders(),
+            (false, ["matters", _, "walls"]) => self.judge_wall(exchange),
             (false, ["tokens", "revoke"]) => self.judge_revocation(exchange),
             _ => {}
         }
         self.judge_token(exchange.asked, client);
         if let Some(doc) = request.doc.filter(|_| !exchange.is_by_earlier_process) {
-            self.judge_admission(by, doc, client);
+            self.judge_admission(by, doc, client, sent_us);
         }
     }
 

@@ -86,11 +86,21 @@ impl Nemesis {
         let (peer, address) = (peers[0], format!("10.9.0.{machine}:{}", self.sim.now()));
         (self.may_leave(machine, peers) && self.sim.world().has_stored_identity(peer)).then_some(())?;
         let old = self.sim.world().peers[peer].config.me.address.clone();
-        self.sim.world().stop(peer, false);
-        self.sim.world().set_address(peer, address);
-        self.restart(&[peer], false).await;
+        let lane_of = |peer: usize| self.sim.world().peers[peer].config.me.lane();
+        let lanes = Vec::from_iter(peers.iter().copied().filter(|&other| other == peer || lane_of(other) > 0));
+        lanes.iter().all(|&lane| self.sim.world().has_stored_identity(lane)).then_some(())?;
+        self.each(&lanes, |world, lane| {
+            let new = match world.peers[lane].config.me.lane() {
+                0 => address.clone(),
+                number => world.peers[peer].config.me.of_lane(number).address,
+            };
+            world.stop(lane, false);
+            world.set_address(lane, new);
+        });
+        self.restart(&lanes, false).await;
         // A disk that is replaced before anyone has heard of the move leaves nothing to know the peer by.
-        let is_known = self.sim.wait_for(self.scenario.faults_until, 200 * MS, |world| world.is_move_known(peer)).await;
+        let are_known = |world: &mut World| lanes.iter().all(|&lane| world.is_move_known(lane));
+        let is_known = self.sim.wait_for(self.scenario.faults_until, 200 * MS, are_known).await;
         // To a server that has not heard of the move, it would be a new disk for the old peer, and so a twin.
         let has_old_roster = self.scenario.faults.contains(&Fault::OldDisk) || self.sim.world().has_twin();
         if is_known && !has_old_roster && self.sim.chance(0.5) {

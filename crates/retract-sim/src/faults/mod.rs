@@ -305,6 +305,16 @@ impl Nemesis {
         let peers: Vec<usize> = machines.iter().flat_map(|&machine| self.sim.world().peers_on(machine)).collect();
         let peers = peers.as_slice();
         match fault {
+            // A process ends as a whole, and may come back with another number of cores.
+            Kill if peers.iter().any(|&peer| self.sim.world().peers[peer].config.me.lane() > 0) => {
+                let cores = self.sim.draw(1..peers.len() as u64 + 1) as usize;
+                self.each(peers, |world, peer| {
+                    world.peers[peer].is_surplus = world.peers[peer].config.me.lane() >= cores
+                });
+                self.sim.world().count("restarts with a choice of cores", 1);
+                self.restart(peers, false).await;
+                Some(FaultKind::Kill)
+            }
             Kill => {
                 self.restart(&peers[..self.sim.draw(1..peers.len() as u64 + 1) as usize], false).await;
                 Some(FaultKind::Kill)

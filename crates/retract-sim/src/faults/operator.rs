@@ -26,6 +26,13 @@ impl World {
         Some(Backup { file, disk })
     }
 
+    #[cfg(test)]
+    pub fn back_up_register(&self, peer: usize) -> Backup {
+        let mut file = Vec::new();
+        Node::back_up_register(&self.peers[peer].disk.durable_copy(), &mut file).expect("the folder can be read");
+        Backup { file, disk: MemoryDisk::default() }
+    }
+
     /// Into a stopped peer's folder. That must then hold each saved change which it and the backup can give together.
     pub fn restore(&mut self, number: usize, backup: &Backup) {
         trace!(self, "p{number} gets a backup restored");

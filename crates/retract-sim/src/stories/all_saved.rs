@@ -3,19 +3,19 @@
 use http::Method;
 use retract_api::{Code, Doc, EditReply, Redline, RevertReply, RunAccepted, RunOpened, Sweep};
 use retract_service::access::Kind;
-use retract_store::MemoryDisk;
-use retract_sync::DocId;
+use retract_store::{MemoryDisk, Options};
+use retract_sync::{DocId, Ring, Tuning};
 use serde_json::{Value, json};
 
 use super::claims::{cut_off, replace_disk};
-use super::holders::with_grace;
-use super::{add_machine, create, pass, play_on};
+use super::{add_machine, create, pass, play_on, setup};
 use crate::calls::{Client, Failed, Request};
 use crate::network::SlowLink;
 use crate::tasks::Sim;
 use crate::world::MS;
 
 const GRACE_SECONDS: u64 = 60;
+const LARGE: usize = 24;
 const ORIGINAL: &str = "1. Parties. Acme.\n\n2. Fees. Pay in 30 days, or 2 percent more.\n";
 
 /// What the revert asks for, and with that what is saved out of its peer's sight.
@@ -43,7 +43,13 @@ fn play(servers: usize, story: impl AsyncFn(&Scene) + Copy + 'static) {
 }
 
 fn play_one(servers: usize, ask: Ask, story: impl AsyncFn(&Scene) + Copy + 'static) {
-    let usual = || with_grace(GRACE_SECONDS * 1_000);
+    // Two dozen servers stand for over 64.
+    let usual = || {
+        setup(
+            Tuning { grace_ms: GRACE_SECONDS * 1_000, small_cluster: LARGE - 1, ..Tuning::default() },
+            Options::default(),
+        )
+    };
     play_on(servers, usual(), async move |sim, ada| {
         println!("{ask:?} with {servers} servers");
         let laptop = add_machine(sim, &usual(), Some("ada"));
@@ -108,6 +114,14 @@ impl Scene {
         pass(&self.sim, 5).await;
         let expected = if self.ask == Ask::Clause { ORIGINAL.into() } else { ORIGINAL.replace("30", "90") };
         assert_eq!(self.read(peer).await.text, expected);
+    }
+
+    /// Every server, in the order in which it would become a home.
+    fn succession(&self) -> Vec<usize> {
+        let world = self.sim.world();
+        let order =
+            world.peers[self.homes[0]].peek(|node| Ring::new(node.members(), node.level()).homes(self.doc, LARGE));
+        order.unwrap().into_iter().map(|peer| world.owner_of(peer)).collect()
     }
 
     fn stop(&self, peer: usize) {
@@ -185,20 +199,38 @@ fn what_an_old_disk_has_forgotten_is_waited_for_there_and_at_the_other_home() {
 
 #[test]
 fn so_is_what_it_saved_with_holders_that_it_alone_had_seated() {
-    play(5, async |scene| {
-        let ([witness, others @ ..], old) = (scene.homes, scene.disk(scene.homes[0]));
-        let strangers = Vec::from_iter((0..5).filter(|it| !scene.homes.contains(it)));
-        others.into_iter().chain([scene.laptop]).for_each(|peer| scene.stop(peer));
+    // The more are out, the further along the ring the strangers are.
+    for (servers, out) in [(5, 2), (14, 2), (LARGE, 2), (LARGE, 9)] {
+        play(servers, async move |scene| {
+            let order = scene.succession();
+            let (witness, second, strangers) = (order[0], order[1], [order[out + 1], order[out + 2]]);
+            let (old, others) = (scene.disk(witness), [&order[1..=out], &[scene.laptop]].concat());
+            others.iter().for_each(|peer| scene.stop(*peer));
+            pass(&scene.sim, GRACE_SECONDS + 15).await;
+            scene.save_on(witness).await;
+            strangers.into_iter().for_each(|peer| scene.stop(peer));
+            scene.put_back(witness, old);
+            others.iter().for_each(|peer| scene.start(*peer));
+            pass(&scene.sim, 10).await;
+            scene.expect_refusal(witness).await;
+            scene.expect_refusal(second).await;
+            strangers.into_iter().for_each(|peer| scene.start(peer));
+            pass(&scene.sim, 10).await;
+            scene.expect_revert(witness, 10_000).await;
+        });
+    }
+}
+
+#[test]
+fn in_a_large_cluster_dead_servers_that_are_far_from_the_document_hold_up_nothing() {
+    play(LARGE, async |scene| {
+        scene.save_on(scene.homes[0]).await;
+        scene.succession()[LARGE - 6..LARGE - 4].iter().for_each(|peer| scene.stop(*peer));
         pass(&scene.sim, GRACE_SECONDS + 15).await;
-        scene.save_on(witness).await;
-        strangers.iter().for_each(|peer| scene.stop(*peer));
-        scene.put_back(witness, old);
-        others.into_iter().chain([scene.laptop]).for_each(|peer| scene.start(peer));
-        pass(&scene.sim, 10).await;
-        scene.expect_refusal(witness).await;
-        strangers.iter().for_each(|peer| scene.start(*peer));
-        pass(&scene.sim, 10).await;
-        scene.expect_revert(witness, 10_000).await;
+        scene.stop(scene.homes[0]);
+        scene.start(scene.homes[0]);
+        pass(&scene.sim, 5).await;
+        scene.expect_revert(scene.homes[0], 1_000).await;
     });
 }
 
@@ -396,5 +428,28 @@ fn an_agents_clause_waits_for_nobodys_laptop_and_a_sparing_sweep_does() {
         let revert = Request::post_in(scene.doc, "/reverts", json!({"run": scene.run, "clause": "2"}));
         assert!(scene.ada.require::<RevertReply>(peer, &revert).await.unwrap().saved);
         assert_eq!(scene.read(peer).await.text, ORIGINAL);
+    });
+}
+
+#[test]
+#[should_panic = "it is refused"]
+fn accepted_work_is_spared_with_one_server_dead_and_another_restarted() {
+    play_one(3, Ask::Sparing, async |scene| {
+        scene.stop(scene.homes[2]);
+        pass(&scene.sim, 10).await;
+        scene.stop(scene.homes[0]);
+        scene.start(scene.homes[0]);
+        pass(&scene.sim, 10).await;
+        assert_ne!(scene.revert(scene.homes[1], 3_000).await.err(), Some(Some(Code::MissingChanges)), "it is refused");
+    });
+}
+
+#[test]
+#[should_panic = "it is refused"]
+fn an_offline_laptop_takes_back_a_clause_of_an_open_run_that_it_has_whole() {
+    play_one(3, Ask::Clause, async |scene| {
+        cut_off(&scene.sim, &[scene.laptop], 1);
+        pass(&scene.sim, 10).await;
+        assert_ne!(scene.revert(scene.laptop, 3_000).await.err(), Some(Some(Code::MissingChanges)), "it is refused");
     });
 }

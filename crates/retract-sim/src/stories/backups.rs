@@ -22,7 +22,7 @@ fn forgetful() -> Setup {
 }
 
 /// Ends the cluster, and restores each backup on one of the first `folders` servers of a new one. Gives its first server.
-async fn rebuild(sim: &Sim, rng: &mut Rng, backups: &[Backup], folders: usize) -> usize {
+pub async fn rebuild(sim: &Sim, rng: &mut Rng, backups: &[Backup], folders: usize) -> usize {
     let old = sim.world().machines();
     let new = Vec::from_iter(old..old + 3);
     (0..old).for_each(|machine| sim.world().destroy_for_good(machine));
@@ -169,4 +169,32 @@ fn honest_work_gets_no_mark_however_busy_its_document_was_at_the_backup() {
             assert_eq!(marked(sim, ada, first, doc).await, [""; 0]);
         });
     }
+}
+
+#[test]
+#[should_panic = "open: later backup"]
+fn a_restriction_holds_although_the_server_with_the_later_backup_dies_as_it_joins() {
+    play_on(3, forgetful(), async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": "Pay."})).await;
+        pass(sim, 3).await;
+        let earlier = sim.world().back_up(0).unwrap();
+        ada.require::<Value>(0, &post_in(doc, "/share", json!({"authors": ["ada"]}))).await.unwrap();
+        pass(sim, 3).await;
+        let later = sim.world().back_up(1).unwrap();
+        (0..3).for_each(|machine| sim.world().destroy_for_good(machine));
+        (3..6).for_each(|machine| _ = sim.world().add_peer(&forgetful(), machine, &[3, 4, 5], |_| {}));
+        sim.world().restore(3, &earlier);
+        sim.world().restore(5, &later);
+        sim.world().found(3);
+        (3..5).for_each(|peer| sim.world().start(peer));
+        pass(sim, 5).await;
+        sim.world().start(5);
+        while sim.world().peers[3].peek(|node| node.members().count()) != Some(3) {
+            sim.sleep_until(sim.now() + 100).await;
+        }
+        sim.world().stop(5, true);
+        pass(sim, 15).await;
+        let read = Client::new(sim, "eve", Kind::Person).ask::<Doc>(3, &Request::get_in(doc, ""), None).await;
+        assert!(read.result.is_err(), "open: later backup");
+    });
 }

@@ -197,6 +197,24 @@ fn two_peers_of_one_machine_save_nothing() {
     });
 }
 
+/// A document passes from one peer to the other, so that for a while both hold it and confirm its changes.
+#[test]
+fn two_peers_of_one_machine_save_nothing_while_documents_move_between_them() {
+    play_on(1, small(), async |sim, ada| {
+        let mut docs = Vec::new();
+        for _ in 0..16 {
+            docs.push(create(ada, json!({"title": "Terms", "text": TERMS, "wait_ms": 1})).await.0);
+        }
+        let sibling = sim.world().add_peer(&small(), 0, &[0], |_| {});
+        sim.world().start(sibling);
+        let edit = json!({"edits": [{"find": "Pay", "replace": "Now Pay"}], "wait_ms": 20});
+        for &doc in docs.iter().cycle().take(320) {
+            let reply: EditReply = ada.require(0, &Request::post_in(doc, "/edits", edit.clone())).await.unwrap();
+            assert!(!reply.saved);
+        }
+    });
+}
+
 #[test]
 fn a_new_document_is_saved_only_once_two_of_its_homes_have_it() {
     play(4, 0, async |sim, admin, _| {

@@ -459,3 +459,21 @@ fn a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_offline()
 fn a_server_takes_earlier_work_although_the_slow_laptop_has_restarted_offline() {
     assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, true);
 }
+
+#[test]
+fn a_machine_has_one_vote_on_the_time_however_many_peers_it_has() {
+    play(async |sim, _| {
+        for _ in 0..5 {
+            let peer = sim.world().add_peer(&setup(Tuning::default(), Options::default()), 0, &[0, 1, 2], |_| {});
+            sim.world().start(peer);
+        }
+        pass(sim, 3).await;
+        let crowd = sim.world().peers_on(0);
+        crowd.iter().for_each(|&peer| fast(sim, peer));
+        pass(sim, 40).await;
+        for (number, peer) in sim.world().peers.iter().enumerate() {
+            let slow_ms = peer.process.as_ref().unwrap().core.drive(|node, now| node.clock_slow_ms(now));
+            assert_eq!(slow_ms.is_some(), crowd.contains(&number), "p{number}: {slow_ms:?}");
+        }
+    });
+}

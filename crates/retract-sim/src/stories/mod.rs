@@ -1,14 +1,18 @@
 //! Faults that take a partition, a clock or a change of machines to show, each played on its own.
 
+mod across;
 mod all_saved;
 mod backups;
 mod claims;
 mod clocks;
 mod dates;
 mod effects;
+mod forgetful;
 mod healing;
 mod holders;
 mod keys;
+mod late_deeds;
+mod leaving;
 mod links;
 mod missing;
 mod names;
@@ -16,12 +20,15 @@ mod orders;
 mod overload;
 mod paging;
 mod plans;
+mod refusals;
 mod revoking;
 mod service;
+mod sickness;
 mod steering;
 mod sweeps;
 mod twins;
 mod walks;
+mod walls;
 
 use std::ops::Range;
 

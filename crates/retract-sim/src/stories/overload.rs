@@ -83,17 +83,64 @@ fn flood(documents: usize) {
     });
 }
 
+/// Twenty agents on the first peer, each with a document and a run.
+async fn streams(ada: &Client) -> Vec<(DocId, Editor)> {
+    let mut streams = Vec::new();
+    for agent in agents(&ada.sim).iter().take(20) {
+        let (doc, _) = terms(ada).await;
+        let mut editor = Editor::connect(agent, doc, 0).await.unwrap();
+        editor.open_run(false).await.unwrap();
+        streams.push((doc, editor));
+    }
+    streams
+}
+
 #[test]
-#[should_panic = "open: K64"]
+fn agents_that_keep_to_their_window_are_never_refused_and_hold_up_no_person() {
+    const EDITS: usize = 60;
+    play(async |sim, ada| {
+        let (mut streams, (own, _)) = (streams(ada).await, terms(ada).await);
+        let mut typist = Editor::connect(ada, own, 0).await.unwrap();
+        typist.open_run(true).await.unwrap();
+        sim.world().set_slice_cost(0, MS);
+        let stream = async |(_, editor): &mut (DocId, Editor)| {
+            let (mut count, mut window, mut was_slowed) = (0, 16, false);
+            while count < EDITS {
+                for _ in 0..window.min(EDITS - count) {
+                    count += 1;
+                    let base = (count == 1).then(|| editor.version.clone());
+                    editor.edit(base, json!([{"at": 0, "insert": "So "}]), "So ".repeat(count) + TERMS);
+                }
+                let until = sim.now() + SECOND;
+                while !editor.is_answered() {
+                    assert!(editor.hear(until).await, "a burst of {window} met {:?}", editor.last_error);
+                }
+                was_slowed |= editor.window.is_some();
+                window = editor.window.take().map_or(2 * window, |window| window as usize);
+            }
+            assert!(was_slowed);
+        };
+        let typing = async {
+            for typed in 0..30 {
+                let (base, until) = (Some(typist.version.clone()), sim.now() + 30 * MS);
+                typist.edit(base, json!([{"at": 0, "insert": "x"}]), "x".repeat(typed + 1) + TERMS);
+                while typist.hear(until).await {}
+                assert_eq!((typist.ended.len(), typist.window), (typed + 1, None));
+            }
+        };
+        join(join_all(streams.iter_mut().map(stream)), typing).await;
+        pass(sim, 1).await;
+        assert_eq!(pressure(sim), Pressure::default());
+        for (doc, _) in streams {
+            assert_eq!(texts(ada, doc).await, vec!["So ".repeat(EDITS) + TERMS; 3]);
+        }
+    });
+}
+
+#[test]
 fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog() {
     play(async |sim, ada| {
-        let mut streams = Vec::new();
-        for agent in agents(sim).iter().take(20) {
-            let (doc, _) = terms(ada).await;
-            let mut editor = Editor::connect(agent, doc, 0).await.unwrap();
-            editor.open_run(false).await.unwrap();
-            streams.push((doc, editor));
-        }
+        let mut streams = streams(ada).await;
         sim.world().set_slice_cost(0, 10 * MS);
         let until = sim.now() + 8 * SECOND;
         let stream = async |(_, editor): &mut (DocId, Editor)| {
@@ -115,7 +162,7 @@ fn agents_that_stream_far_ahead_of_a_full_peer_are_refused_and_leave_no_backlog(
             assert!(saved > 0 && (saved == 100 || is_told), "{saved} were saved");
             assert_eq!(texts(ada, doc).await, vec!["So ".repeat(saved) + TERMS; 3]);
         }
-        assert_eq!(backlog, 0, "open: K64");
+        assert_eq!(backlog, 0);
     });
 }
 

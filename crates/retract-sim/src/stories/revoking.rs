@@ -35,7 +35,7 @@ async fn write(eve: &Client, doc: DocId, find: &str, replace: &str) {
     write_on(2, eve, doc, find, replace).await;
 }
 
-async fn write_on(peer: usize, eve: &Client, doc: DocId, find: &str, replace: &str) {
+pub async fn write_on(peer: usize, eve: &Client, doc: DocId, find: &str, replace: &str) {
     let edit = json!({"edits": [{"find": find, "replace": replace}], "wait_ms": 300});
     let run = eve.require::<EditReply>(peer, &post_in(doc, "/edits", edit)).await.unwrap().run;
     let close = post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
@@ -43,7 +43,7 @@ async fn write_on(peer: usize, eve: &Client, doc: DocId, find: &str, replace: &s
 }
 
 /// On which the servers agree.
-async fn marks(ada: &Client, doc: DocId) -> Vec<(Why, String)> {
+pub async fn marks(ada: &Client, doc: DocId) -> Vec<(Why, String)> {
     let mut all = Vec::new();
     for peer in 0..3 {
         all.push(ada.require::<Places>(peer, &Request::get_in(doc, "/places")).await.unwrap().check);

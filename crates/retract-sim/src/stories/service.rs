@@ -385,3 +385,17 @@ fn a_refused_edit_opens_no_run_with_or_without_a_key() {
         }
     });
 }
+
+#[test]
+#[should_panic = "it is refused"]
+fn a_rewrite_that_renumbers_is_taken_although_a_later_clause_has_a_new_number() {
+    play(async |_, ada| {
+        let text = "1. Fees. Pay now.\n2. Term. One year.\n3. Law. Ohio.\n";
+        let (doc, base) = create(ada, json!({"title": "Terms", "text": text})).await;
+        let added = json!({"edits": [{"add_clause": {"text": "Tax. It is extra.", "after": "2"}}]});
+        ada.require::<EditReply>(0, &Request::post_in(doc, "/edits", added)).await.unwrap();
+        let rewrite = json!({"base": base, "renumber": true, "edits": [{"clause": "1", "text": "Pay in May."}]});
+        let answer = ada.ask::<EditReply>(0, &Request::post_in(doc, "/edits", rewrite), None).await;
+        assert_ne!(answer.refusal(), Some(Code::NoMatch), "it is refused");
+    });
+}

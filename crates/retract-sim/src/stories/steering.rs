@@ -12,7 +12,7 @@ use crate::live::Editor;
 use crate::network::SlowLink;
 use crate::world::{MS, SECOND};
 
-const AROUND_0: [(usize, usize); 4] = [(0, 1), (1, 0), (0, 2), (2, 0)];
+pub(super) const AROUND_0: [(usize, usize); 4] = [(0, 1), (1, 0), (0, 2), (2, 0)];
 
 /// The status of a read, and how many other peers its reply names.
 async fn read(client: &Client, peer: usize, doc: DocId, query: &str, is_movable: bool) -> (u16, usize) {

@@ -341,3 +341,22 @@ fn an_answer_settles_nothing_in_a_document_that_its_caller_cannot_read() {
         assert_eq!(asking(&step(ada, &name, "resume").await), 1);
     });
 }
+
+#[test]
+#[should_panic = "it asks about a later run"]
+fn a_sweep_leaves_a_run_that_a_server_takes_just_after_its_return() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        sim.world().stop(0, false);
+        let name = start(ada, 2).await;
+        pass(sim, 20).await;
+        cut_off(sim, &[0], 1);
+        sim.world().start(0);
+        let edit = json!({"edits": [{"find": "30", "replace": "60"}], "wait_ms": 0});
+        agent.require::<EditReply>(0, &Request::post_in(doc, "/edits?stale=true", edit)).await.unwrap();
+        cut_off(sim, &[0], -1);
+        pass(sim, 10).await;
+        let docs = step(ada, &name, "resume").await.docs;
+        assert!(docs.iter().all(|doc| doc.unsure.is_empty()), "it asks about a later run");
+    });
+}

@@ -49,7 +49,7 @@ pub(crate) struct Vote {
     pub ballot: Ballot,
     /// How many such votes choose the plan.
     pub quorum: usize,
-    /// So do any two that include these, which may be one holder. Only release e710879b names any.
+    /// Unused. It keeps its place in stored votes and in messages.
     pub pair: Option<[PeerId; 2]>,
     /// No other holder is sent it.
     pub asked: Vec<PeerId>,
@@ -58,8 +58,7 @@ pub(crate) struct Vote {
 
 impl Vote {
     pub fn is_chosen_by(&self, has_voted: impl Fn(&PeerId) -> bool) -> bool {
-        let votes = self.asked.iter().filter(|peer| has_voted(peer)).count();
-        votes >= self.quorum || (votes >= 2 && self.pair.is_some_and(|pair| pair.iter().all(has_voted)))
+        self.asked.iter().filter(|peer| has_voted(peer)).count() >= self.quorum
     }
 }
 
@@ -135,11 +134,8 @@ mod tests {
     /// Every way in which up to seven holders can have split their first votes, with any one of them silent or none.
     #[test]
     fn a_plan_that_was_chosen_in_round_0_binds_every_later_ballot() {
-        for (holders, has_pairs) in (2..=7).flat_map(|holders| [(holders, false), (holders, true)]) {
-            let tried_on = |peer: u64| {
-                Some(Vote { pair: has_pairs.then_some([PeerId(peer % holders), PeerId(0)]), ..vote(peer, holders) })
-            };
-            let choices = [None, tried_on(0), tried_on(1), tried_on(2)];
+        for holders in 2..=7 {
+            let choices = [None, Some(vote(0, holders)), Some(vote(1, holders)), Some(vote(2, holders))];
             for split in 0..4usize.pow(holders as u32) {
                 let cast = |holder: u64| choices[split >> (2 * holder) & 3].as_ref();
                 let is_chosen = |vote: &&Vote| vote.is_chosen_by(|peer| cast(peer.0) == Some(*vote));
@@ -150,7 +146,7 @@ mod tests {
                     let heard = Vec::from_iter(heard.filter_map(|it| Some((PeerId(it), cast(it)?))));
                     match binding_plan(&heard, &[PeerId(silent)]) {
                         Ok(plan) => assert!(chosen.iter().all(|it| plan == Some(&it.plan)), "{heard:?}"),
-                        Err(Tie) => assert!((holders == 3 || has_pairs) && silent < holders, "{heard:?} waits in vain"),
+                        Err(Tie) => assert!(holders == 3 && silent < holders, "{heard:?} waits in vain"),
                     }
                 }
             }

@@ -147,7 +147,7 @@ impl Node {
         let replica = &self.docs[&doc];
         let mut others = match replica.state.is_whole() {
             true if !replica.standing.has_gap => Vec::new(),
-            true if self.ring.servers().count() <= self.tuning.small_cluster => {
+            true if self.ring.machines() <= self.tuning.small_cluster => {
                 self.ring.servers().map(|(peer, _)| peer).collect()
             }
             _ => self.ring.likely_holders(doc),

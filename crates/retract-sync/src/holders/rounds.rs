@@ -181,7 +181,8 @@ impl Node {
             .then_some(())?;
         self.load_for_chore(doc)?;
         // Two seated copies vouch for each other, so this one must not be made from an old disk's alone.
-        let is_sure = witnesses >= WITNESSES || (down.is_empty() && own == 0);
+        let silent = Vec::from_iter(down.iter().chain(&up).copied().filter(|peer| !confirmed.contains(peer)));
+        let is_sure = (witnesses >= WITNESSES || (down.is_empty() && own == 0)) && !self.has_lost_a_copy(doc, &silent);
         (is_sure || self.catch_up(doc, began) == CatchUp::CaughtUp).then_some(())
     }
 

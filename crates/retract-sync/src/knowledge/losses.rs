@@ -113,11 +113,16 @@ impl Node {
             return;
         }
         let is_of_disk = std::mem::take(&mut self.knowledge.losses.is_of_disk);
-        let mut own = self.own_entry().clone().raised(is_of_disk.into());
+        let was_put_back = is_of_disk && !self.gossip.identity.is_new && !self.own_entry().is_laptop();
+        let mut own = self.own_entry().clone().put_back_if(was_put_back).raised(is_of_disk.into());
         own.marks.lost = if own.is_laptop() { own.marks.lost.saturating_add(1) } else { self.next_loss() };
         self.adopt(own);
         if is_of_disk {
             self.gossip.hasten_ring();
+        }
+        // Ahead of any answer about a document.
+        for peer in Vec::from_iter(self.links.open.keys().copied().filter(|_| was_put_back)) {
+            self.introduce_to(peer);
         }
     }
 

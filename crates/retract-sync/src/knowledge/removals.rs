@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use retract_text::Version;
+use retract_text::{AuthorKind, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::all_peers_of;
 use crate::replica::{Context, Replica};
 use crate::wire::DocMessage;
-use crate::{Access, DocId, MemberState, Node, PeerId};
+use crate::{Access, DocId, MemberState, Node, PeerId, Principal};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Readers {
@@ -27,6 +27,9 @@ pub(crate) type Removals = BTreeMap<(DocId, PeerId), Readers>;
 impl Replica {
     /// Goes ahead of an answer that may take a while. The document is in memory.
     pub fn tell_of_removals(&self, cx: &mut Context, to: PeerId) {
+        if let Some(notice) = self.summary.filing.notice().filter(|_| cx.links.is_server(to) && !cx.is_on_laptop()) {
+            cx.tell(to, notice);
+        }
         if !self.summary.access.is_empty() && self.state.is_whole() && cx.links.is_server(to) && !cx.is_on_laptop() {
             let document = &self.in_memory().document;
             let since = Access::of(document).last_narrowings(document);
@@ -45,16 +48,16 @@ impl Node {
     }
 
     /// Another server has a change that shuts the author out, and the copy here lacks it. Or its backup may have one.
-    pub fn is_being_removed(&self, doc: DocId, author: &str) -> bool {
+    pub(crate) fn is_being_removed(&self, doc: DocId, who: &Principal) -> bool {
         let mut told = self.knowledge.removals.range(all_peers_of(doc));
-        told.any(|(_, it)| it.authors.iter().all(|name| name != author) && !self.holds(doc, &it.since))
-            || self.may_lack_a_backup(doc)
+        told.any(|(_, it)| !who.is_among(&it.authors) && !self.holds(doc, &it.since)) || self.may_lack_a_backup(doc)
     }
 
     /// The same for the owner of a laptop.
     pub(crate) fn is_owner_being_removed(&self, doc: DocId, peer: PeerId) -> bool {
+        let is_out = |owner| self.is_being_removed(doc, &Principal::new(owner, AuthorKind::Person, None, &[]));
         (!self.knowledge.removals.is_empty() || self.may_lack_a_backup(doc))
-            && self.links.open.get(&peer).and_then(|link| link.owner()).is_some_and(|it| self.is_being_removed(doc, it))
+            && self.links.open.get(&peer).and_then(|link| link.owner()).is_some_and(is_out)
     }
 
     fn may_still_bring(&self, doc: DocId, peer: PeerId) -> bool {

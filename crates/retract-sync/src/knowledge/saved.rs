@@ -178,11 +178,15 @@ impl Node {
     }
 
     /// A holder that was the last one up can have seated two others, saved with them, and forgotten it. A large cluster
-    /// always has two machines out, and runs that risk.
-    fn forgotten_strangers(&self, doc: DocId) -> Vec<PeerId> {
-        let others = self.ring.servers().map(|(peer, _)| peer).take_while(|_| self.ring.is_small());
-        let silent = others.filter(|peer| *peer != self.me && !self.links.is_server(*peer));
-        let doubted = Vec::from_iter(silent.filter(|peer| self.may_have_only_copy(doc, *peer)));
+    /// always has two machines out, so there only those count that are near the document on the ring.
+    fn forgotten_strangers(&mut self, doc: DocId) -> Vec<PeerId> {
+        let mut doubted = match self.ring.machines() <= self.tuning.small_cluster {
+            true => self.ring.servers().map(|(peer, _)| peer).collect(),
+            false => self.ring.stand_ins(doc),
+        };
+        doubted.retain(|&peer| peer != self.me && !self.links.is_server(peer) && self.may_have_only_copy(doc, peer));
+        // Above a dozen machines, a healthy one may have no link to this peer yet.
+        doubted.iter().for_each(|peer| self.want(*peer));
         if self.count_machines(&doubted) > 1 { doubted } else { Vec::new() }
     }
 

@@ -8,7 +8,7 @@ use serde_bytes::Bytes;
 use super::{Evidence, Grant, MAX_PROOFS, Notary};
 use crate::replica::Context;
 use crate::wire::{self, DocMessage, Message, Stamp};
-use crate::{AccessChange, DocId, Node, PeerId, Tenure, attribute};
+use crate::{AccessChange, DocId, Node, PeerId, Role, Tenure, attribute};
 
 /// The rest of a laptop's answer, from its first change that needs a seal. The sealed one may come later.
 #[derive(Default)]
@@ -41,6 +41,7 @@ pub(crate) enum Verdict {
 fn narrows_access(change: &Change) -> bool {
     let narrows = |&(name, value): &(&str, &str)| {
         (name == attribute::ACCESS && !value.is_empty())
+            || name == attribute::MATTER
             || AccessChange::read(name, value).is_some_and(|it| it.narrows())
     };
     change.label().is_ok_and(|label| label.attributes.iter().any(narrows))
@@ -98,7 +99,27 @@ impl Node {
             return true;
         }
         // Any replica ends an automatic run that its own peer has left open.
-        label.only_closes || (known && label.attributes.iter().all(|attribute| is_honest(attribute, by)))
+        label.only_closes
+            || (known
+                && label.attributes.iter().all(|attribute| is_honest(attribute, by))
+                && self.has_role_for(laptop, doc, label, by))
+    }
+
+    /// A laptop writes no more than its owner's role allows. It can always say whether it keeps a copy.
+    fn has_role_for(&self, laptop: PeerId, doc: DocId, label: &Label, by: &Signature) -> bool {
+        let (Some(summary), Some(owner)) = (self.summary(doc), self.links.open[&laptop].owner()) else { return true };
+        let sets = |start: &str| label.attributes.iter().any(|(name, _)| name.starts_with(start));
+        if summary.filing.matters.is_empty()
+            || (sets(attribute::PIN) && label.only_attributes && label.attributes.len() == 1)
+        {
+            return true;
+        }
+        let manages = [attribute::ACCESS, attribute::MATTER, attribute::TRASHED].into_iter().any(sets);
+        let passes_wall =
+            sets(attribute::MATTER) && by.kind != AuthorKind::Admin && self.register().passes_wall(summary, None);
+        !passes_wall
+            && self.register().role_of_laptop(laptop, owner, summary)
+                >= Some(if manages { Role::Own } else { Role::Edit })
     }
 
     /// `opened` is the signature of its run, if that has yet to be taken.

@@ -308,6 +308,7 @@ impl Replica {
             if let Some(signature) = loaded.document.signature(id.run) {
                 self.summary.note_author(&signature.author, signature.time_ms);
             }
+            cx.counters.reverts_applied += u64::from(loaded.document.is_step(id.run));
             // Of the runs that edit text, only the import sets any.
             let edits_text = !matches!(loaded.document.check_open(id.run), Err(retract_text::Error::UnknownRun(_)));
             moved = (partial || !edits_text) && self.summary.read_attributes(&loaded.document);

@@ -1,17 +1,18 @@
-//! Marks the edits that had not seen their writer's removal, or the revocation of their token.
+//! Marks the edits that had not seen their writer's removal from a document or a matter, a wall, or the revocation of their token.
 //!
 //! A peer that is cut off has to take those, and a saved edit is never dropped. So each server looks at what it gains, and
 //! writes what it finds as a change. [`retract_text::Stint`] has the form of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use retract_prose::is_same_name;
 use retract_text::{AuthorKind, ChangeId, Document, Held, Lapse, RunId, Seen, Signature, Stint};
 
 use super::{Context, Replica};
 use crate::catalog::CopyRole;
 use crate::endings::Ending;
 use crate::growth::Growth;
-use crate::{Access, Time};
+use crate::{Access, Filing, FoldedName, Role, Summary, Time};
 
 const LAPSES_PER_CHANGE: usize = 1_000;
 
@@ -23,8 +24,13 @@ const PROMPT_MS: u64 = 1_000;
 pub(crate) struct Vigil {
     /// How many operations it had then.
     operations: u64,
-    /// How many dates of revocations were known at the last look at all its runs. `None` if another is due.
-    revocations: Option<usize>,
+    /// How many dates of revocations, and narrowings of the register, were known at the last look at all its runs. `None` if
+    /// another is due.
+    revocations: Option<(usize, u64)>,
+    /// The same for its filings, with the revision of the register.
+    pub moves: Option<(usize, u64)>,
+    /// The tokens whose access had not ended at that look or since, so that a keystroke does not ask again.
+    sound: BTreeSet<u64>,
     /// When it last grew, by the steady clock.
     grown_ms: u64,
     /// Since access last changed: what let each author who has written here in again.
@@ -47,7 +53,7 @@ impl Vigil {
     }
 
     pub fn note_access_changed(&mut self) {
-        (self.revocations, self.readmissions, self.renewed) = Default::default();
+        (self.revocations, self.moves, self.readmissions, self.renewed) = Default::default();
     }
 
     /// A copy that was made at so many operations has taken the document's place.
@@ -66,13 +72,19 @@ struct Removals {
 }
 
 impl Removals {
-    fn of(&mut self, document: &Document, author: &String) -> impl Iterator<Item = &Seen> {
-        let access = self.access.get_or_insert_with(|| Access::of(document));
-        let changes = self.by_author.entry(author.clone()).or_insert_with(|| access.removals_of(document, author));
-        for &change in &*changes {
-            self.seen.entry(change).or_insert_with(|| document.seen_by(change).ok());
+    /// `None` if the document's list lets the writer in, or whom they work for.
+    fn of(&mut self, document: &Document, summary: &Summary, by: &Signature) -> Option<Vec<ChangeId>> {
+        let is_served = |name: &&String| FoldedName::behind(by).is_some_and(|it| it.contains(&FoldedName::of(name)));
+        if by.kind == AuthorKind::Admin || summary.lists(&by.author) || summary.access.iter().any(|it| is_served(&it)) {
+            return None;
         }
-        changes.iter().filter_map(|change| self.seen[change].as_ref())
+        let access = self.access.get_or_insert_with(|| Access::of(document));
+        let find = || {
+            let listed = access.ever_listed().into_iter();
+            let name = listed.rev().find(|name| is_same_name(name, &by.author) || is_served(name));
+            access.removals_of(document, name.unwrap_or(&by.author))
+        };
+        Some(self.by_author.entry(by.author.clone()).or_insert_with(find).clone())
     }
 }
 
@@ -92,6 +104,7 @@ impl Replica {
     /// A laptop may write only in its owner's name, so it leaves this to the servers.
     #[inline]
     pub(super) fn mark_lapses(&mut self, cx: &mut Context) {
+        self.undo_late_moves(cx);
         let (is_whole, has_nothing_ended) =
             (self.state.is_whole(), self.summary.access.is_empty() && cx.endings.is_empty());
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
@@ -120,7 +133,12 @@ impl Replica {
         // about to go cannot wait for that, and errs towards marking.
         let can_judge = cx.agenda.handoffs.to_judge.remove(&cx.doc) || cx.clocks.time_at(0).is_some();
         let known = if can_judge { cx.endings.len() } else { 0 };
-        let has_seen_all = std::mem::replace(&mut vigil.revocations, cx.is_writable().then_some(known)) == Some(known);
+        let heard = (known, cx.roster.register.narrowings());
+        let has_seen_all = std::mem::replace(&mut vigil.revocations, cx.is_writable().then_some(heard)) == Some(heard);
+        // A date that cannot be judged by yet changes no count.
+        if !has_seen_all || !can_judge {
+            vigil.sound.clear();
+        }
         if cx.is_writable() {
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, known > 0);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
@@ -166,18 +184,36 @@ impl Replica {
     }
 
     fn find_lapses(&mut self, cx: &Context, since: u64, by_revocations: bool) -> Vec<(RunId, Lapse)> {
-        let (Some(loaded), summary) = (self.loaded.as_deref(), &mut self.summary) else { return Vec::new() };
-        let (document, mut removals, mut found) = (&loaded.document, Removals::default(), Vec::new());
-        let ending = |by: &Signature| cx.endings.of(by).filter(|_| by_revocations);
-        let is_out =
-            |summary: &crate::Summary, by: &Signature| by.kind != AuthorKind::Admin && !summary.may_read(&by.author);
-        for (run, stint) in document.stints_since(since, |by| is_out(summary, by) || ending(by).is_some()) {
-            if is_out(summary, &stint.by) {
-                let all = removals.of(document, &stint.by.author);
-                found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
+        let (Some(loaded), summary) = (self.loaded.as_deref_mut(), &mut self.summary) else { return Vec::new() };
+        let (document, vigil) = (&loaded.document, &mut loaded.vigil);
+        let (register, mut removals, mut found) = (&cx.roster.register, Removals::default(), Vec::new());
+        let token = |by: &Signature| by.token.map(|token| token.id);
+        for (run, stint) in document.stints_since(since, |by| token(by).is_none_or(|it| !vigil.sound.contains(&it))) {
+            let by = &stint.by;
+            if token(by).is_some_and(|it| vigil.sound.contains(&it)) {
+                continue;
             }
-            if let Some(ending) = ending(&stint.by) {
-                summary.growth_mut().note(cx.clocks, loaded.vigil.grown_ms, document.operations());
+            let mut removed_by = removals.of(document, summary, by);
+            let disabling = cx.endings.of_entries(register.disablings_of(by)).filter(|_| register.is_whole);
+            let mut ending = cx.endings.of(by).into_iter().chain(disabling).min();
+            for &matter in summary.filing.matters.iter().filter(|_| register.is_whole) {
+                let (wall, removal) =
+                    (register.walls_against(matter, by), register.demotion(matter, by, (Role::Edit, None), cx.endings));
+                let Some(wall) = cx.endings.of_entries(wall).into_iter().chain(removal).min() else { continue };
+                // A document that came behind the wall later was the writer's to edit until then.
+                let is_later = |it: &ChangeId| document.signature(it.run).is_some_and(|by| by.time_ms > wall.at_ms);
+                match Filing::change_for(document, matter).filter(is_later) {
+                    Some(filing) => removed_by.get_or_insert_default().push(filing),
+                    None => ending = ending.into_iter().chain([wall]).min(),
+                }
+            }
+            vigil.sound.extend(token(by).filter(|_| removed_by.is_none() && ending.is_none()));
+            for change in removed_by.into_iter().flatten() {
+                let seen = removals.seen.entry(change).or_insert_with(|| document.seen_by(change).ok());
+                found.extend(seen.as_ref().and_then(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
+            }
+            if let Some(ending) = ending.filter(|_| by_revocations) {
+                summary.growth_mut().note(cx.clocks, vigil.grown_ms, document.operations());
                 let held = held_at(summary.growth_mut(), ending, document, &stint);
                 found.extend(document.lapse_by_revocation(&stint, held).map(|lapse| (run, lapse)));
             }
@@ -199,7 +235,7 @@ impl Replica {
     }
 }
 
-fn vouched_until_ms(Ending { at_ms, heard_ms }: Ending) -> u64 {
+pub(super) fn vouched_until_ms(Ending { at_ms, heard_ms }: Ending) -> u64 {
     heard_ms
         .filter(|heard_ms| *heard_ms <= at_ms.saturating_add(PROMPT_MS))
         .map_or(at_ms, |heard_ms| heard_ms.max(at_ms))

@@ -42,14 +42,26 @@ pub(crate) struct Eviction {
     pub is_watched: bool,
     /// `None` if no client is likely to come back to it.
     pub used_ms: Option<u64>,
-    /// It comes back quickly, and no run ends early for it.
+    /// It comes back quickly, and is not due back for the end of a run.
     pub cheap: bool,
+}
+
+/// Why a document is to leave memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Idle,
+    RoomIsNeeded,
 }
 
 impl Loaded {
     /// An import is the text, its holders, the end of its run and, if a token made it, the attribute that names the token.
     fn is_only_its_import(&self) -> bool {
         self.document.operations() <= 3 + u64::from(self.document.attribute(attribute::CREATED).is_some())
+    }
+
+    fn is_cheap_to_evict(&self) -> bool {
+        let is_due_back = self.snapshots.is_slow_to_load() && self.activity.awaits_an_end();
+        self.document.operations() < SHORT_HISTORY && !self.activity.has_automatic_run() && !is_due_back
     }
 
     fn is_passing(&self) -> bool {
@@ -146,6 +158,8 @@ impl Replica {
         if has_grown && self.state.is_whole() {
             built.summary.growth_mut().note(cx.clocks, cx.now.steady_ms, built.document.operations());
         }
+        cx.agenda.changes.note_altered(cx.doc);
+        let knew_what_waits = self.summary.waiting == built.summary.waiting;
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
         if self.summary != built.summary {
             self.summary = built.summary;
@@ -161,13 +175,15 @@ impl Replica {
         self.keep_restriction(cx);
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
+        let parked = cx.agenda.residency.parked.remove(&cx.doc);
         self.loaded = Some(Box::new(Loaded {
+            activity: parked.map(|activity| activity.resume_in(&built.document)).unwrap_or_default(),
             vigil: Vigil::after_load(&built.document, cx.now.steady_ms),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,
             salvage,
-            summary_is_stored: !summary_was_old,
+            summary_is_stored: !summary_was_old && knew_what_waits,
             snapshots: Snapshots::after_load(cx.now.steady_ms, built.snapshot_bytes, built.tail_bytes),
             ..Loaded::default()
         }));
@@ -197,6 +213,7 @@ impl Replica {
         self.fall_to(cx, Condition::Unreadable);
         cx.agenda.mending.remove(cx.doc);
         cx.agenda.resuming.remove(cx.doc);
+        cx.agenda.residency.parked.remove(&cx.doc);
         self.ongoing().pulls.clear();
         self.count_in_digests(cx);
     }
@@ -225,13 +242,14 @@ impl Replica {
             is_watched,
             // No client can use a copy that lacks its first change.
             used_ms: loaded.used_ms.filter(|_| loaded.document.is_created() && !passing),
-            cheap: loaded.document.operations() < SHORT_HISTORY && !loaded.activity.has_automatic_run(),
+            cheap: loaded.is_cheap_to_evict(),
         });
         let (long_tail, unstored) = (loaded.has_long_tail(now_ms, cx.tuning), quiet && !loaded.summary_is_stored);
         if loaded.salvage.is_some() {
             // The disk may have been too busy to take it when its parents came.
             self.receive(cx, []);
         }
+        self.look_for_open_runs(cx);
         self.end_due_runs(cx);
         if long_tail {
             self.want_snapshot(cx);
@@ -242,9 +260,9 @@ impl Replica {
     }
 
     /// Leaves memory, unless something is in progress. Says whether the copy is empty and should be dropped instead.
-    pub fn evict(&mut self, cx: &mut Context) -> bool {
+    pub fn evict(&mut self, cx: &mut Context, haste: Haste) -> bool {
         let doing = self.doing();
-        if doing.pulls + doing.cursors > 0 || doing.receiving || self.has_recent_unsaved() || self.end_all_runs(cx) {
+        if doing.pulls + doing.cursors > 0 || doing.receiving || self.has_recent_unsaved() {
             return false;
         }
         let loaded = self.in_memory();
@@ -256,7 +274,13 @@ impl Replica {
             // Nothing of it was ever confirmed to anyone.
             return true;
         }
-        if !loaded.summary_is_stored {
+        let has_time = haste == Haste::Idle && self.is_sound() && cx.agenda.residency.has_few_snapshots_waiting();
+        if has_time && self.loaded_mut().is_some_and(|loaded| loaded.snapshots.take_parting()) {
+            self.want_snapshot(cx);
+            return false;
+        }
+        self.look_for_open_runs(cx);
+        if !self.in_memory().summary_is_stored {
             self.store_summary(cx);
         }
         cx.counters.evictions += 1;
@@ -294,6 +318,7 @@ impl Replica {
             cx.agenda.residency.room.note_weight(cx.doc, loaded.document.memory_bytes());
             let memory_bytes = &mut cx.agenda.residency.memory_bytes;
             *memory_bytes = memory_bytes.saturating_sub(loaded.document.memory_bytes());
+            cx.agenda.residency.parked.extend(loaded.activity.into_parked().map(|activity| (cx.doc, activity)));
         }
     }
 
@@ -305,6 +330,7 @@ impl Replica {
         self.set_part(cx, Part::Nothing);
         cx.agenda.mending.remove(cx.doc);
         cx.agenda.resuming.remove(cx.doc);
+        cx.agenda.residency.parked.remove(&cx.doc);
         // A disk that broke under a first snapshot may have it after all. It was never handed on, so it has to stay.
         if self.is_created() || !cx.disk.is_broken {
             cx.ask_disk(Request::Drop { doc: cx.doc.0 });

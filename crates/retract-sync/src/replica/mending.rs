@@ -24,14 +24,14 @@ use crate::jobs::Built;
 use crate::knowledge::{Condition, Verdict};
 use crate::summary::standing_losses;
 use crate::wire::Quality;
-use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer, attribute};
+use crate::{Access, AccessAction, AccessChange, DocId, Filing, Node, PeerId, Writer, attribute};
 
 /// Starts a stored summary that has a [`Damage`] before it.
 const DAMAGE_FORMAT: u8 = 0xd1;
 /// The same, while nothing has shown that what is missing may have been saved.
 const UNDECIDED_FORMAT: u8 = 0xd2;
 /// Who the history of access names for a restriction that was written again.
-const RESTATER: &str = "(recovery)";
+pub(crate) const RESTATER: &str = "(recovery)";
 /// Holders that are damaged too may be filling each other's gaps, so they are asked again after this long.
 const SECOND_ASKING_MS: u64 = 1_000;
 
@@ -249,7 +249,7 @@ impl Replica {
         let Some(before) = cx.knowledge.damage.get(&cx.doc).map(|it| &it.access).filter(|it| !it.is_empty()) else {
             return;
         };
-        let both: Vec<String> = before.iter().filter(|name| self.summary.may_read(name)).cloned().collect();
+        let both: Vec<String> = before.iter().filter(|name| self.summary.lists(name)).cloned().collect();
         self.summary.access = if both.is_empty() { vec![String::new()] } else { both };
     }
 
@@ -418,6 +418,7 @@ impl Node {
         if self.with(doc, |replica, cx| replica.is_created() && !cx.is_on_laptop())? {
             self.rescue_access_changes(doc);
             self.restate_restriction(doc);
+            self.restate_filing(doc);
         }
         self.with(doc, Replica::review_damage);
         self.with(doc, Replica::share_loss);
@@ -468,6 +469,14 @@ impl Node {
             self.knowledge.damage.get_mut(&doc)?.access = before;
         }
         Some(())
+    }
+
+    /// The same for a lost filing.
+    fn restate_filing(&mut self, doc: DocId) -> Option<retract_text::ChangeId> {
+        let (held, filing) = (Filing::of(&self.loaded(doc)?.document), self.docs[&doc].summary.filing.clone());
+        (held != filing && !filing.matters.is_empty()).then_some(())?;
+        let (value, signature) = (filing.value_for(&filing.matters), self.sign_recovery());
+        self.write_after(doc, |document| document.set_attributes(&[(attribute::MATTER, &value)], &signature, None))
     }
 
     /// The copy here lacks changes that it once stored, and no other holder had them.

@@ -10,6 +10,7 @@ mod lapses;
 mod loading;
 mod mending;
 mod merge;
+mod moves;
 mod orphans;
 mod pull;
 mod runs;
@@ -26,10 +27,12 @@ use retract_text::{ChangeId, Document, Version};
 
 pub(crate) use self::apply::Pushed;
 pub(crate) use self::context::{Clock, Context, DiskState};
-pub(crate) use self::loading::{Eviction, HOLD_MS, Inbox};
+pub(crate) use self::loading::{Eviction, HOLD_MS, Haste, Inbox};
+pub(crate) use self::mending::RESTATER;
 pub(crate) use self::mending::{Damage, Shortfall};
 pub(crate) use self::merge::{MergePlan, Merged, merge};
 pub(crate) use self::pull::{Answer, Progress, Reply};
+pub(crate) use self::runs::Activity;
 pub(crate) use self::saving::Wait;
 use crate::anti_entropy::Part;
 use crate::catalog::CopyRole;
@@ -185,6 +188,7 @@ impl Replica {
 
     pub fn tell_watchers_to_check(&self, cx: &mut Context) {
         if self.is_watched() {
+            cx.agenda.access_changes += 1;
             cx.actions.push_back(Action::Moved { doc: cx.doc });
         }
     }

@@ -1,12 +1,14 @@
 //! Where each of a document's runs is being written, and when an automatic one ends.
+//!
+//! Only a pause or its age ends one. The peer where it began sees to that, also if the document leaves memory meanwhile.
+//! Once that peer no longer holds the document, the first home does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_text::{Document, RunId, Signature};
 
-use super::{Context, Replica};
-use crate::catalog::CopyRole;
-use crate::{MemberState, PeerId, Time, Tuning};
+use super::{Context, Loaded, Replica};
+use crate::{MIN_REPLICAS, Member, MemberState, PeerId, Time, Tuning};
 
 /// How far back among a document's runs a peer looks for automatic ones that it left open.
 const LOOK_BACK: usize = 256;
@@ -16,14 +18,18 @@ struct Recent {
     /// The peer that made the run's latest change, if it was seen being made.
     writer: Option<PeerId>,
     last_ms: u64,
+    is_automatic: bool,
     /// For an automatic run that this peer has to end: when it began.
     began_ms: Option<u64>,
+    /// The machine has slept through a pause, which the steady clock does not show.
+    has_slept: bool,
 }
 
 impl Recent {
     fn is_due(&self, now: Time, tuning: &Tuning) -> bool {
         self.began_ms.is_some_and(|began_ms| {
-            now.steady_ms - self.last_ms >= tuning.run_pause_ms || now.steady_ms - began_ms >= tuning.run_length_ms
+            let has_paused = self.has_slept || now.steady_ms - self.last_ms >= tuning.run_pause_ms;
+            has_paused || now.steady_ms - began_ms >= tuning.run_length_ms
         })
     }
 }
@@ -36,7 +42,8 @@ pub(crate) struct Activity {
     automatic: BTreeMap<String, RunId>,
     /// The reverts of automatic runs whose author has sent an edit here since.
     told: BTreeSet<RunId>,
-    adopted: bool,
+    /// No run that is this peer's to end can have turned up since the last search for them.
+    has_looked: bool,
     reviewed_ms: u64,
 }
 
@@ -47,8 +54,10 @@ impl Activity {
             (recent.writer, recent.last_ms) = (writer.or(recent.writer), now.steady_ms);
             return false;
         }
-        let own = writer == Some(me) && document.signature(run).is_some_and(|signature| signature.automatic);
-        self.runs.insert(run, Recent { writer, last_ms: now.steady_ms, began_ms: own.then_some(now.steady_ms) });
+        let is_automatic = document.signature(run).is_some_and(|signature| signature.automatic);
+        let began_ms = (is_automatic && writer == Some(me)).then_some(now.steady_ms);
+        self.runs.insert(run, Recent { writer, last_ms: now.steady_ms, is_automatic, began_ms, has_slept: false });
+        self.has_looked &= !is_automatic || began_ms.is_some();
         true
     }
 
@@ -56,9 +65,43 @@ impl Activity {
         self.runs.get(&run)?.writer
     }
 
-    /// Whether an eviction would end a run early.
+    /// Whether this peer has one to end.
     pub fn has_automatic_run(&self) -> bool {
         self.runs.values().any(|recent| recent.began_ms.is_some())
+    }
+
+    pub fn has_due_run(&self, now: Time, tuning: &Tuning) -> bool {
+        self.runs.values().any(|recent| recent.is_due(now, tuning))
+    }
+
+    pub fn note_sleep(&mut self) {
+        self.runs.values_mut().for_each(|recent| recent.has_slept = recent.began_ms.is_some());
+    }
+
+    /// The document's holders have changed, and with them perhaps who ends its runs.
+    pub fn note_moved(&mut self) {
+        self.has_looked = false;
+    }
+
+    fn is_timing(&self, run: RunId) -> bool {
+        self.runs.get(&run).is_some_and(|recent| recent.began_ms.is_some())
+    }
+
+    /// What outlasts the document's stay in memory, if anything.
+    pub(super) fn into_parked(mut self) -> Option<Self> {
+        self.runs.retain(|_, recent| recent.began_ms.is_some());
+        (!self.runs.is_empty()).then_some(Self { has_looked: false, reviewed_ms: 0, ..self })
+    }
+
+    /// The disk may have given back less than the document had.
+    pub(super) fn resume_in(mut self, document: &Document) -> Self {
+        self.runs.retain(|run, _| document.check_open(*run).is_ok());
+        self
+    }
+
+    /// Whether some peer will soon end a run, with a change that needs the document in memory.
+    pub fn awaits_an_end(&self) -> bool {
+        self.runs.values().any(|recent| recent.is_automatic)
     }
 
     /// The author's run for edits that name none, unless its time is up.
@@ -96,7 +139,7 @@ impl Replica {
         runs.filter(|(_, recent)| test(recent)).map(|(run, _)| *run).collect()
     }
 
-    pub(super) fn end_due_runs(&mut self, cx: &mut Context) {
+    pub fn end_due_runs(&mut self, cx: &mut Context) {
         if !self.loaded().is_some_and(|loaded| loaded.activity.needs_review(cx.now.steady_ms)) {
             return;
         }
@@ -109,12 +152,9 @@ impl Replica {
         activity.automatic.retain(|_, run| activity.runs.contains_key(run));
     }
 
-    /// Before an eviction. Says whether there was any to end.
-    pub fn end_all_runs(&mut self, cx: &mut Context) -> bool {
-        let own = self.runs_where(|recent| recent.began_ms.is_some());
-        let any = !own.is_empty();
-        self.end_runs(cx, own);
-        any
+    pub fn end_runs_after_sleep(&mut self, cx: &mut Context) {
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.activity.note_sleep());
+        self.end_runs(cx, self.runs_where(|recent| recent.has_slept));
     }
 
     fn end_runs(&mut self, cx: &mut Context, runs: Vec<RunId>) {
@@ -127,43 +167,56 @@ impl Replica {
         }
     }
 
-    /// After a load. If no client opens the document here again, this is what ends the runs.
-    pub(super) fn look_for_open_runs(&self, cx: &mut Context) {
-        if open_automatic_runs(&self.in_memory().document).any(|(_, signature)| signature.origin.parse() == Ok(cx.me)) {
+    /// The open automatic runs that are this peer's to end, and that it does not time yet.
+    fn untimed_runs(&self, cx: &Context) -> Vec<RunId> {
+        let Loaded { document, activity, .. } = self.in_memory();
+        // A peer that is only down, or a laptop, may come back with more of the run.
+        let has_moved_on = |origin: &Member| {
+            let is_away = origin.down || origin.is_laptop();
+            origin.state == MemberState::Left || (!is_away && !self.others.contains(&origin.id()))
+        };
+        let is_first_home = || cx.ring.homes(cx.doc, MIN_REPLICAS).first() == Some(&cx.me);
+        let is_to_end =
+            |origin| origin == cx.me || (cx.roster.get(origin).is_some_and(|it| has_moved_on(it)) && is_first_home());
+        let untimed = open_automatic_runs(document).filter(|(run, _)| !activity.is_timing(*run));
+        untimed.filter(|(_, begun)| begun.origin.parse().is_ok_and(is_to_end)).map(|(run, _)| run).collect()
+    }
+
+    /// If no client opens the document here again, this is what gets such runs ended.
+    pub(super) fn look_for_open_runs(&mut self, cx: &mut Context) {
+        let is_whole = self.state.is_whole();
+        let Some(loaded) = self.loaded_mut() else { return };
+        if !std::mem::replace(&mut loaded.activity.has_looked, is_whole) && !self.untimed_runs(cx).is_empty() {
             cx.agenda.resuming.insert(cx.doc);
         }
     }
 
-    /// Takes up the automatic runs that this peer left open when it stopped, and old ones whose peer is no longer a
-    /// replica. Runs once per load, after catching up, so that a run's end comes after all of its edits.
+    /// Begins to time those. It does so after catching up, so that a run's end comes after all of its edits.
     pub fn adopt_runs(&mut self, cx: &mut Context) {
-        let is_current = self.state.is_caught_up() && self.role != CopyRole::Guest;
-        let Some(loaded) = self.loaded.as_deref_mut().filter(|_| is_current) else { return };
-        if std::mem::replace(&mut loaded.activity.adopted, true) {
+        if !cx.agenda.resuming.contains(cx.doc) || !self.stays_caught_up() || self.loaded().is_none() {
             return;
         }
-        let (now_ms, length_ms) = (cx.now.steady_ms, cx.tuning.run_length_ms);
+        cx.agenda.resuming.remove(cx.doc);
+        let (now_ms, &Tuning { run_length_ms, run_pause_ms, .. }) = (cx.now.steady_ms, cx.tuning);
         let mut overdue = Vec::new();
-        for (run, signature) in open_automatic_runs(&loaded.document) {
-            if loaded.activity.runs.get(&run).is_some_and(|recent| recent.began_ms.is_some()) {
+        for run in self.untimed_runs(cx) {
+            let Some(loaded) = self.loaded.as_deref_mut() else { return };
+            let Some(signature) = loaded.document.signature(run) else { continue };
+            let mut age_ms = cx.now.unix_ms.saturating_sub(signature.time_ms);
+            if signature.origin.parse() != Ok(cx.me) {
+                // Another clock dated it.
+                age_ms = age_ms.min(run_length_ms.saturating_sub(run_pause_ms));
+            } else if age_ms < run_length_ms {
+                loaded.activity.automatic.entry(signature.author.clone()).or_insert(run);
+            } else {
+                overdue.push(run);
                 continue;
             }
-            let age_ms = cx.now.unix_ms.saturating_sub(signature.time_ms);
-            let origin = signature.origin.parse::<PeerId>().ok();
-            // A peer that is only down, or a laptop, may come back with more of the run.
-            let has_moved_on = origin.and_then(|peer| cx.roster.get(peer)).is_some_and(|member| {
-                member.state == MemberState::Left || (member.can_be_home() && !self.others.contains(&member.id()))
-            });
-            if origin == Some(cx.me) && age_ms < length_ms {
-                let recent = Recent { writer: None, last_ms: now_ms, began_ms: Some(now_ms.saturating_sub(age_ms)) };
-                loaded.activity.runs.insert(run, recent);
-                loaded.activity.automatic.entry(signature.author.clone()).or_insert(run);
-                loaded.used_ms = Some(now_ms);
-            } else if origin == Some(cx.me) || (age_ms >= 2 * length_ms && has_moved_on) {
-                overdue.push(run);
-            }
+            let (writer, began_ms) = (loaded.activity.writer(run), Some(now_ms.saturating_sub(age_ms)));
+            let recent = Recent { writer, last_ms: now_ms, is_automatic: true, began_ms, has_slept: false };
+            loaded.activity.runs.insert(run, recent);
+            (loaded.used_ms, loaded.summary_is_stored) = (Some(now_ms), false);
         }
-        cx.agenda.resuming.remove(cx.doc);
         self.end_runs(cx, overdue);
     }
 }

@@ -274,8 +274,10 @@ impl Replica {
         let Some(change) = self.tracked(stamp) else { return };
         let was_confirmed = std::mem::replace(&mut change.confirmed, true);
         if change.appended <= cx.disk.durable {
+            (!was_confirmed).then(|| cx.agenda.saving.race.note_lead());
             self.call_saved(cx, stamp);
         } else if !was_confirmed {
+            cx.agenda.saving.race.note_behind(cx.now.steady_ms, cx.now.steady_ms - change.since_ms);
             cx.agenda.saving.awaiting_disk.push((change.appended, cx.doc, stamp));
         }
     }

@@ -213,7 +213,7 @@ impl Replica {
             export.bytes = Some(bytes.clone());
             askers.push(*peer);
         }
-        askers.retain(|peer| !cx.links.is_shut_out(*peer, &self.summary));
+        askers.retain(|peer| !cx.links.is_shut_out(*peer, &self.summary, &cx.roster.register));
         askers.into_iter().for_each(|peer| self.send_parts(cx, peer, 0));
     }
 

@@ -10,6 +10,9 @@ use crate::wire::Stamp;
 /// Building a document from its stored bytes takes five times the memory of a copy, which shares most of its own.
 const LARGEST_REPLAYED_BYTES: usize = 96 << 20;
 
+/// A document that leaves memory gets a snapshot first if its tail has so many bytes, and is a fourth of its last snapshot.
+const PARTING_TAIL_BYTES: usize = 4 << 10;
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     /// The document is in the queue for one.
@@ -22,6 +25,8 @@ pub(super) struct Snapshots {
     begun_ms: u64,
     /// The next must come from memory, which holds more than the disk gave back.
     disk_differs: bool,
+    /// It has been asked for one before leaving memory. That may be declined, and must not keep it there.
+    has_parted: bool,
 }
 
 impl Snapshots {
@@ -31,6 +36,16 @@ impl Snapshots {
 
     pub fn is_busy(&self) -> bool {
         self.wanted || self.job.is_some()
+    }
+
+    pub fn is_slow_to_load(&self) -> bool {
+        self.tail_bytes >= PARTING_TAIL_BYTES.max(self.stored_bytes / 4)
+    }
+
+    /// Whether it is due one before it leaves memory, which it is only once. The tail would become a snapshot anyway
+    /// when its segment goes, but only after a load that applies all of it again.
+    pub fn take_parting(&mut self) -> bool {
+        self.is_slow_to_load() && !std::mem::replace(&mut self.has_parted, true)
     }
 }
 
@@ -60,9 +75,20 @@ impl Replica {
         }
     }
 
+    /// Says whether the store may move the tail as it is. A snapshot that is being made would lack some of that.
+    pub fn prepare_to_pack(&mut self, cx: &mut Context) -> bool {
+        let is_busy = self.is_receiving() || self.loaded().is_some_and(|loaded| loaded.snapshots.is_busy());
+        let may_pack = self.is_sound() && !is_busy && !cx.knowledge.damage.contains_key(&cx.doc);
+        if may_pack {
+            self.store_summary_if_due(cx);
+        }
+        may_pack
+    }
+
     /// The document's turn has come. Says whether it has to keep its place, since another snapshot is in the way.
     pub fn start_snapshot(&mut self, cx: &mut Context) -> bool {
         self.refresh_summary(cx);
+        self.follow_waiting();
         cx.knowledge.damage.entry(cx.doc).and_modify(|damage| damage.may_be_intact &= !damage.is_loss);
         let (stamp, summary, is_created) = (cx.clock.stamp(), self.stored_summary(cx), self.is_created());
         let Some(loaded) = &mut self.loaded else { return false };

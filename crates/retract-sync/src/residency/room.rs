@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 
-use crate::replica::{Context, Replica};
+use crate::replica::{Context, Haste, Replica};
 use crate::{DocId, Node, PeerId, Tuning};
 
 /// A document that takes less is weighed by its text while it is not in memory.
@@ -30,12 +30,12 @@ pub(crate) type Lease = Arc<usize>;
 
 /// The documents on one kind of errand, each with the peer concerned and its bytes.
 #[derive(Default)]
-struct Lane {
+struct Taken {
     docs: BTreeMap<DocId, (PeerId, usize)>,
     bytes: usize,
 }
 
-impl Lane {
+impl Taken {
     fn insert(&mut self, doc: DocId, peer: PeerId, bytes: usize) {
         self.bytes = self.bytes + bytes - self.docs.insert(doc, (peer, bytes)).map_or(0, |(_, old)| old);
     }
@@ -58,7 +58,7 @@ pub(crate) struct Room {
     weights: BTreeMap<DocId, usize>,
     /// What a copy that has yet to arrive is taken to weigh: the most of those that were fetched lately.
     guess: Option<usize>,
-    lanes: [Lane; Errand::ALL.len()],
+    errands: [Taken; Errand::ALL.len()],
     /// Documents that other peers have asked for, which wait to be loaded.
     waiting: VecDeque<(DocId, PeerId)>,
     /// The slow peers whose answers were ended to make room, until nothing is being served.
@@ -73,12 +73,12 @@ impl Room {
         } else {
             self.weights.remove(&doc);
         }
-        if self.lanes[Errand::Fetching as usize].docs.contains_key(&doc) {
+        if self.errands[Errand::Fetching as usize].docs.contains_key(&doc) {
             self.guess = Some(bytes.max(self.guess.unwrap_or(0) / 2));
         }
-        for lane in &mut self.lanes {
-            if let Some(&(peer, _)) = lane.docs.get(&doc) {
-                lane.insert(doc, peer, bytes);
+        for taken in &mut self.errands {
+            if let Some(&(peer, _)) = taken.docs.get(&doc) {
+                taken.insert(doc, peer, bytes);
             }
         }
     }
@@ -136,13 +136,13 @@ impl Node {
         }
         let known = self.with(doc, |replica, cx| cx.errand_bytes(Some(replica)));
         let (bytes, share) = (known.unwrap_or_else(|| self.context(doc).errand_bytes(None)), share_bytes(&self.tuning));
-        if self.agenda.residency.room.lanes[errand as usize].bytes + bytes > share {
+        if self.agenda.residency.room.errands[errand as usize].bytes + bytes > share {
             self.end_errands(errand, true);
         }
-        let lane = &mut self.agenda.residency.room.lanes[errand as usize];
-        let fits = lane.has_room(peer, bytes, share);
+        let taken = &mut self.agenda.residency.room.errands[errand as usize];
+        let fits = taken.has_room(peer, bytes, share);
         if fits {
-            lane.insert(doc, peer, bytes);
+            taken.insert(doc, peer, bytes);
         }
         fits
     }
@@ -150,7 +150,7 @@ impl Node {
     /// Lets the outsize document that is being served leave memory, if only slow peers keep it there.
     fn overtake_slow_peers(&mut self, peer: PeerId) {
         let (room, share) = (&self.agenda.residency.room, share_bytes(&self.tuning));
-        let served = room.lanes[Errand::Serving as usize].docs.iter().find(|(_, (_, bytes))| *bytes > share);
+        let served = room.errands[Errand::Serving as usize].docs.iter().find(|(_, (_, bytes))| *bytes > share);
         let Some((&doc, _)) = served.filter(|_| !room.overtaken.contains(&peer)) else { return };
         self.with(doc, |replica, cx| {
             if replica.is_on_errand(cx) && !replica.is_fetching() && !replica.is_answering(peer) {
@@ -162,15 +162,15 @@ impl Node {
 
     /// Stops counting the documents whose errands are over. With `evict`, that includes all that can leave memory.
     pub(super) fn end_errands(&mut self, errand: Errand, evict: bool) {
-        for (doc, (peer, _)) in std::mem::take(&mut self.agenda.residency.room.lanes[errand as usize]).docs {
+        for (doc, (peer, _)) in std::mem::take(&mut self.agenda.residency.room.errands[errand as usize]).docs {
             self.with(doc, |replica, cx| {
                 if evict && replica.is_on_errand(cx) && replica.loaded().is_some() && replica.is_sound() {
-                    replica.evict(cx);
+                    replica.evict(cx, Haste::RoomIsNeeded);
                 }
                 if replica.is_on_errand(cx) {
                     let errand = if replica.is_fetching() { Errand::Fetching } else { errand };
                     let bytes = cx.errand_bytes(Some(replica));
-                    cx.agenda.residency.room.lanes[errand as usize].insert(doc, peer, bytes);
+                    cx.agenda.residency.room.errands[errand as usize].insert(doc, peer, bytes);
                 }
             });
         }
@@ -193,7 +193,7 @@ impl Node {
 
     pub(crate) fn start_waiting_loads(&mut self) {
         let room = &mut self.agenda.residency.room;
-        if room.waiting.is_empty() && room.lanes[Errand::Serving as usize].docs.is_empty() {
+        if room.waiting.is_empty() && room.errands[Errand::Serving as usize].docs.is_empty() {
             room.overtaken.clear();
         }
         let mut refused = Vec::new();

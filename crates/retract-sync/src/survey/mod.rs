@@ -10,16 +10,14 @@ mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use self::page::SURVEY_PAGE;
-#[cfg(test)]
-pub(crate) use self::page::Standing;
 use self::page::{Answers, Gathered};
 pub(crate) use self::page::{Offer, Wanted};
+pub use self::page::{SURVEY_PAGE, Standing};
 use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::member::Backups;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, Stamp};
-use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
+use crate::{DocId, Doubt, Error, Filter, Level, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
@@ -138,7 +136,10 @@ impl Node {
         let question = match query {
             // With no roster yet, it has nobody to name as missing.
             Query::Documents(_) if !self.is_ready() => return self.finish(ticket, Err(Error::CatchingUp)),
-            Query::Documents(filter) => Question::List(Wanted::new(filter)),
+            Query::Documents(mut filter) => {
+                self.close_matters(&mut filter);
+                Question::List(Wanted::new(filter))
+            }
             query => Question::Client(query),
         };
         let wait_ms = deadline - self.now.steady_ms + 3 * self.slowest_round_trip_ms();
@@ -215,8 +216,23 @@ impl Node {
         let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
         inquiry.ids.push(id);
         inquiry.asked_ms = self.now.steady_ms;
-        let message = Message::Survey { id, question: inquiry.question.clone() };
+        let question = inquiry.question.clone();
+        let message = self.survey_message(id, question);
         targets.into_iter().for_each(|peer| self.pass_on_question(peer, &message));
+    }
+
+    /// So that no server which has yet to hear of a wall lists what is behind it.
+    fn close_matters(&self, filter: &mut Filter) {
+        filter.scope.closed = filter.scope.caller.iter().flat_map(|who| self.register().closed_to(who)).collect();
+    }
+
+    fn survey_message(&self, id: u64, question: Question) -> Message<'static> {
+        match question {
+            Question::List(mut wanted) if self.cluster_level() >= Level::SECOND => {
+                Message::List { id, scope: std::mem::take(&mut wanted.filter.scope), wanted: wanted.into() }
+            }
+            question => Message::Survey { id, question },
+        }
     }
 
     fn pass_on_question(&mut self, peer: PeerId, question: &Message) {
@@ -344,7 +360,7 @@ impl Node {
 
     /// Whether the other servers have all that was saved with these. What is saved is on two machines, but the second
     /// can be a laptop, which no survey asks, or can have lost it. What a backup has may be on one, or be awaited.
-    fn have_copies_elsewhere(&self, silent: &BTreeSet<PeerId>) -> bool {
+    pub(crate) fn have_copies_elsewhere(&self, silent: &BTreeSet<PeerId>) -> bool {
         let machine = silent.first().and_then(|peer| self.member(*peer)).map(|member| &member.profile.machine);
         let is_there = |member: &Member| Some(&member.profile.machine) == machine;
         let is_covered = |member: &Member| {

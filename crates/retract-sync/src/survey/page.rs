@@ -8,12 +8,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_prose::title_key;
+use retract_prose::{is_same_name, title_key};
 use retract_text::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::summary::EARLIER_MS;
-use crate::{DocId, Filter, Listing, PeerId, Summary, Time};
+use crate::{Deed, DocId, Filter, Listing, PeerId, Register, Summary, Time};
 
 /// The most documents that one survey gives.
 pub const SURVEY_PAGE: usize = 2_000;
@@ -70,7 +70,7 @@ pub(super) struct Answers {
 
 /// How far a copy can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// A guest's, a partial one, or one that has been dropped.
     Stray,
     /// A replica's, that has yet to catch up or is known to lag.
@@ -157,34 +157,46 @@ impl Filter {
     }
 
     /// Whether the asker may be told of the document.
-    fn covers(&self, doc: DocId, summary: &Summary) -> bool {
+    fn covers(&self, register: &Register, doc: DocId, summary: &Summary) -> bool {
+        let (scope, filing) = (&self.scope, &summary.filing);
+        let may_read = || match (&scope.caller, &self.reader) {
+            (Some(who), _) => register.allows(who, doc, summary, Deed::Read).is_ok(),
+            (None, reader) => reader.as_ref().is_none_or(|reader| summary.lists(reader) && filing.matters.is_empty()),
+        };
         self.only.as_ref().is_none_or(|only| only.contains(&doc))
-            && self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
+            && filing.is_in(scope.matter)
+            && scope.trashed.is_none_or(|trashed| trashed == filing.is_trashed)
+            && !filing.matters.iter().any(|matter| scope.closed.contains(matter))
+            && may_read()
             && !summary.is_record()
     }
 
     /// Whether changes that this copy lacks could bring the document into the list, or an author's runs into a sweep.
-    pub(super) fn may_miss(&self, doc: DocId, summary: &Summary) -> bool {
+    pub(super) fn may_miss(&self, register: &Register, doc: DocId, summary: &Summary) -> bool {
         self.takes_id(doc)
             && !summary.is_record()
-            && if self.author.is_some() { self.covers(doc, summary) } else { !self.lists(doc, summary) }
+            && if self.author.is_some() {
+                self.covers(register, doc, summary)
+            } else {
+                !self.lists(register, doc, summary)
+            }
     }
 
     pub(super) fn takes_id(&self, doc: DocId) -> bool {
         self.only.as_ref().is_none_or(|only| only.contains(&doc)) && prints_with(doc, &self.id_prefix)
     }
 
-    pub(super) fn lists(&self, doc: DocId, summary: &Summary) -> bool {
-        self.matches(&Vec::from_iter(title_key(&self.title).split_whitespace()), doc, summary)
+    pub(super) fn lists(&self, register: &Register, doc: DocId, summary: &Summary) -> bool {
+        self.matches(register, &Vec::from_iter(title_key(&self.title).split_whitespace()), doc, summary)
     }
 
     fn author_ms(&self, summary: &Summary) -> Option<u64> {
         let (author, _) = self.author.as_ref()?;
-        summary.authors.binary_search_by(|(name, _)| name.cmp(author)).ok().map(|at| summary.authors[at].1)
+        summary.authors.iter().filter(|(name, _)| is_same_name(name, author)).map(|(_, time_ms)| *time_ms).max()
     }
 
     fn listing(&self, summary: &Summary, rank_ms: u64) -> Listing {
-        let (title, changed_ms, restricted) = (summary.title.clone(), summary.changed_ms, !summary.access.is_empty());
+        let (title, changed_ms, restricted) = (summary.title.clone(), summary.changed_ms, summary.is_restricted());
         Listing {
             title,
             changed_ms,
@@ -196,10 +208,10 @@ impl Filter {
         }
     }
 
-    fn matches(&self, words: &[&str], doc: DocId, summary: &Summary) -> bool {
+    fn matches(&self, register: &Register, words: &[&str], doc: DocId, summary: &Summary) -> bool {
         let wrote = |(_, since_ms): &(String, u64)| self.author_ms(summary) >= Some(*since_ms);
         let has_words = |title: String| words.iter().all(|word| title.contains(word));
-        self.covers(doc, summary)
+        self.covers(register, doc, summary)
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)
             && (words.is_empty() || has_words(title_key(&summary.title)))
@@ -226,13 +238,14 @@ impl Wanted {
     /// Of the copies that [`Self::offer`] would list if none lagged and a page had no end.
     pub(super) fn places<'a>(
         &self,
-        me: PeerId,
+        (me, register): (PeerId, &Register),
         restarted_ms: Option<u64>,
         copies: impl Iterator<Item = (DocId, &'a Summary)>,
     ) -> Vec<Place> {
         let (title, (_, learnt_by_ms)) = (title_key(&self.filter.title), self.earlier_pages(me, restarted_ms));
         let words: Vec<&str> = title.split_whitespace().collect();
-        let found = copies.filter(|(doc, it)| self.filter.matches(&words, *doc, it) && !self.barred.contains(doc));
+        let found =
+            copies.filter(|(doc, it)| self.filter.matches(register, &words, *doc, it) && !self.barred.contains(doc));
         found
             .map(|(doc, it)| (self.filter.rank_ms(it, learnt_by_ms), doc))
             .filter(|it| !self.filter.is_past(*it))
@@ -242,7 +255,7 @@ impl Wanted {
     /// `restarted_ms` is from [`FirstPages::note`].
     pub fn offer<'a>(
         &self,
-        me: PeerId,
+        (me, register): (PeerId, &Register),
         restarted_ms: Option<u64>,
         copies: impl Iterator<Item = (DocId, &'a Summary)>,
         standing: impl Fn(DocId) -> Standing,
@@ -254,8 +267,9 @@ impl Wanted {
         let (was_missed, learnt_by_ms) = self.earlier_pages(me, restarted_ms);
         for (doc, summary) in copies.filter(|(doc, _)| !self.barred.contains(doc)) {
             // The copies that have the author's work may be those that lack the reader's share.
-            let may_lack_work = || self.filter.author.is_some() && lags(doc) && self.filter.may_miss(doc, summary);
-            let matches = || self.filter.matches(&words, doc, summary) || may_lack_work();
+            let may_lack_work =
+                || self.filter.author.is_some() && lags(doc) && self.filter.may_miss(register, doc, summary);
+            let matches = || self.filter.matches(register, &words, doc, summary) || may_lack_work();
             let rank_ms = self.filter.rank_ms(summary, learnt_by_ms);
             if !self.filter.is_past((rank_ms, doc)) && matches() {
                 found.push((doc, (summary, rank_ms)));

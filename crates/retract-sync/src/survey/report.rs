@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Asker;
-use super::page::{FirstPages, Offer, Sieve, Standing, Wanted};
+use super::page::{FirstPages, Offer, Sieve, Wanted};
 use super::search::{Search, Shortlist};
-use crate::catalog::CopyRole;
 use crate::contacts::Reach;
 use crate::replica::Replica;
 use crate::wire::{Message, Question, Report, Stamp};
@@ -116,13 +115,16 @@ impl Node {
         }
         let mut sieve = None;
         if let Question::List(wanted) = &mut question {
-            let owner = self.links.open.get(&from).and_then(|link| link.owner());
-            wanted.filter.reader = owner.map(str::to_owned).or(wanted.filter.reader.take());
+            if let Some(owner) = self.links.open.get(&from).and_then(|link| link.owner()) {
+                wanted.filter.reader = Some(owner.to_owned());
+                wanted.filter.scope.caller = Some(self.register().owner_of(from, owner));
+                self.close_matters(&mut wanted.filter);
+            }
             sieve = Some(Sieve::new(wanted));
         }
         self.surveys.answering.relays.insert(id, Relay::new(from, self.now.steady_ms, sieve));
-        let message = Message::Survey { id, question: question.clone() };
-        for peer in self.flood_targets().into_iter().filter(|peer| *peer != from) {
+        let message = self.survey_message(id, question.clone());
+        for peer in self.flood_targets_after(from) {
             self.pass_on_question(peer, &message);
         }
         self.keep_for_answers(from);
@@ -221,6 +223,7 @@ impl Node {
             // It has taken no change since, so any of its documents may have been restricted.
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
             _ if self.own_entry().backups().is_gathering => Some(Doubt::Alone),
+            Question::Client(Query::Status) if self.awaits_new_lanes() => Some(Doubt::CountingCopies),
             Question::List(wanted) => delay.or(self.may_have_lost(&wanted.filter).then_some(Doubt::LostChanges)),
             _ => delay,
         };
@@ -234,7 +237,7 @@ impl Node {
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status_as_of(Some(asked))),
             awaited: match question {
                 Question::List(Wanted { filter, .. }) => {
-                    self.awaited_laptops(|doc, summary| filter.may_miss(doc, summary))
+                    self.awaited_laptops(|doc, summary| filter.may_miss(self.register(), doc, summary))
                 }
                 Question::WhoVisits(server) => {
                     self.roster.visitors.get(server).map(|it| it.laptops.clone()).unwrap_or_default()
@@ -272,7 +275,7 @@ impl Node {
     /// For a copy here whose import is damaged. It has at most the last title and readers.
     fn may_list(&self, filter: &Filter, doc: DocId) -> bool {
         match self.docs.get(&doc) {
-            Some(Replica { summary, .. }) if !summary.title.is_empty() => filter.lists(doc, summary),
+            Some(Replica { summary, .. }) if !summary.title.is_empty() => filter.lists(self.register(), doc, summary),
             _ => filter.takes_id(doc),
         }
     }
@@ -317,14 +320,12 @@ impl Node {
         let held =
             docs.filter(|doc| !self.withholds(&wanted.filter, *doc)).filter_map(|doc| Some((doc, self.summary(doc)?)));
         let handed_on = self.surveys.answering.handed_on.iter().map(|(_, doc, summary)| (*doc, summary));
-        let standing = |doc: DocId| match self.docs.get(&doc).filter(|it| it.role != CopyRole::Guest) {
-            Some(replica) if replica.state.is_caught_up() && !self.is_known_to_lag(doc) => Standing::Current,
-            Some(replica) if replica.state.is_whole() => Standing::Behind,
-            _ => Standing::Stray,
-        };
+        let standing = |doc| self.standing_of(doc);
         // A document that came twice would take two places on the page.
         let gone: BTreeMap<DocId, &Summary> = handed_on.filter(|(doc, _)| self.summary(*doc).is_none()).collect();
-        wanted.offer(self.me, restarted_ms, held.chain(gone), standing, |doc| self.is_known_to_lag(doc))
+        wanted.offer((self.me, self.register()), restarted_ms, held.chain(gone), standing, |doc| {
+            self.is_known_to_lag(doc)
+        })
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {

@@ -68,7 +68,7 @@ impl Node {
         let copies = slice
             .filter(|(doc, it)| it.is_created() && !self.withholds(&search.wanted.filter, **doc))
             .map(|(doc, it)| (*doc, &it.summary));
-        for place in search.wanted.places(self.me, search.restarted_ms, copies) {
+        for place in search.wanted.places((self.me, self.register()), search.restarted_ms, copies) {
             if search.found.len() < search.wanted.filter.page_size() {
                 search.found.insert(place);
             } else if Some(&place) > search.found.first() {

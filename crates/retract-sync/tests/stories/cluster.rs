@@ -46,6 +46,7 @@ pub struct Cluster {
     pub clocks_back_ms: u64,
     /// On all links together.
     pub sent_bytes: usize,
+    pub frames_between_machines: u64,
     /// Both hold each pair in both orders. A link has the ID under which the first knows the second.
     links: BTreeMap<(Name, Name), PeerId>,
     cuts: BTreeSet<(Name, Name)>,
@@ -60,7 +61,11 @@ pub fn writer(author: &str) -> Writer {
 }
 
 fn credential(profile: &Profile) -> Credential {
-    profile.owner.clone().map_or(Credential::Server, |owner| Credential::Laptop { owner, id: profile.name.clone() })
+    profile.owner.clone().map_or(Credential::Server, |owner| Credential::Laptop {
+        owner,
+        id: profile.name.clone(),
+        groups: Vec::new(),
+    })
 }
 
 /// A sound proof is `token of NAME`.
@@ -108,8 +113,15 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config =
-            Config { me, join, key_mark: [0; 8], release: Release::this(), seed: 0, tuning: self.tuning.clone() };
+        let config = Config {
+            me,
+            join,
+            key_mark: [0; 8],
+            release: Release::this(),
+            usable_cores: 1,
+            seed: 0,
+            tuning: self.tuning.clone(),
+        };
         let (mut disk, done, changed) = Default::default();
         if self.peers.is_empty() {
             disk = founded(1);
@@ -279,6 +291,8 @@ impl Cluster {
             Action::Send { peer, channel, mut bytes } => {
                 let Some(to) = self.far_end(name, peer) else { return };
                 self.sent_bytes += bytes.len();
+                let machine = |name| &self.peers[name].config.me.machine;
+                self.frames_between_machines += u64::from(machine(name) != machine(to));
                 if self.peers[name].is_garbled != self.peers[to].is_garbled {
                     bytes.truncate(1);
                 }
@@ -302,7 +316,8 @@ impl Cluster {
             Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
             Action::Changed(changed) => self.peer(name).changed.push(changed),
             Action::Reloaded { doc } => self.peer(name).dismissed.push(doc),
-            Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
+            Action::Moved { .. } | Action::Presence { .. } | Action::Fetched { .. } => {}
+            Action::Revoked | Action::Sickness => {}
         }
     }
 

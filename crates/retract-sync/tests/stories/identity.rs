@@ -184,7 +184,7 @@ fn a_new_disk_that_first_meets_only_a_newcomer_still_takes_its_old_entry() {
 #[test]
 fn a_laptop_cannot_pass_for_another_peer_or_fill_the_roster() {
     let (mut cluster, _) = office();
-    let laptop = |owner: &str| Credential::Laptop { owner: owner.into(), id: "any".into() };
+    let laptop = |owner: &str| Credential::Laptop { owner: owner.into(), id: "any".into(), groups: Vec::new() };
     let (ben, lous) = (cluster.id("ben"), cluster.id("laptop"));
     assert!(!cluster.node("ada").admits(ben, &laptop("lou")) && !cluster.node("ada").admits(lous, &laptop("max")));
     for number in 0..150 {

@@ -7,6 +7,7 @@ mod cluster;
 mod damage;
 mod holders;
 mod identity;
+mod lanes;
 mod lapses;
 mod laptops;
 mod later_release;

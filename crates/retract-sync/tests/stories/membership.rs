@@ -46,7 +46,7 @@ fn ring(servers: u64, per_machine: u64, offices: u64) -> Ring {
         };
         Member::new(profile, 0)
     };
-    Ring::new(&(0..servers).map(member).collect::<Vec<_>>())
+    Ring::new(&(0..servers).map(member).collect::<Vec<_>>(), Level::NEWEST)
 }
 
 fn documents() -> impl Iterator<Item = DocId> {
@@ -230,7 +230,7 @@ fn a_large_cluster_finds_a_document_that_is_far_from_its_homes() {
     let mut cluster = Cluster::of(&names);
     cluster.pass(3_000);
     let (holder, reader) = ("p78", "p79");
-    let ring = Ring::new(cluster.node(holder).members());
+    let ring = Ring::new(cluster.node(holder).members(), Level::NEWEST);
     let is_far =
         |doc: &DocId| !ring.homes(*doc, 7).iter().any(|it| [holder, reader].map(|n| cluster.id(n)).contains(it));
     let doc = documents().find(is_far).unwrap();

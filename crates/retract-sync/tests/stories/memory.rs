@@ -1,5 +1,6 @@
 //! Idle documents: out of memory, off the network, and back when needed.
 
+use retract_store::Disk;
 use retract_sync::*;
 
 use crate::cluster::{Cluster, writer};
@@ -74,6 +75,21 @@ fn small_documents_leave_early_when_there_are_many_unless_a_run_is_open() {
     cluster.append_saved("ada", typed, " More.");
     cluster.pass(30_000);
     assert!(cluster.node("ada").is_open(typed) && !cluster.node("ada").is_open(imported));
+}
+
+#[test]
+fn a_spell_of_typing_costs_a_replica_one_snapshot_and_no_load() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { resting_bytes: 0, ..Tuning::default() });
+    let (typed, touched) = (cluster.create("ada", ""), cluster.create("ada", ""));
+    (0..200).for_each(|_| cluster.append_saved("ada", typed, "x"));
+    cluster.pass(30_000);
+    assert!(cluster.node("ben").is_open(typed) && !cluster.node("ben").is_open(touched));
+    cluster.pass(60_000);
+    for name in TRIO {
+        let Counters { loads, snapshots, .. } = cluster.node(name).counters();
+        assert_eq!((loads, snapshots, cluster.node(name).status().loaded), (0, 1, 0), "{name}");
+    }
+    assert_eq!(cluster.read("ben", typed).unwrap(), "x".repeat(200));
 }
 
 #[test]
@@ -197,4 +213,26 @@ fn a_guests_copy_stays_until_its_merge_has_ended() {
     assert!(cluster.peer(guest).jobs.len() == 1 && cluster.holders(doc).contains(&guest));
     cluster.pass(10_000);
     assert_eq!(cluster.holders(doc), homes);
+}
+
+#[test]
+fn an_import_that_outgrows_the_log_costs_no_load_or_snapshot_and_leaves_few_files() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { resting_bytes: 0, ..Tuning::default() });
+    let text = |number| format!("Text {number}. ").repeat(200);
+    let docs = Vec::from_iter((0..600).map(|number| cluster.create("ada", &text(number))));
+    cluster.pass(10_000);
+    for name in TRIO {
+        let Counters { loads, snapshots, .. } = cluster.node(name).counters();
+        let files = cluster.peer(name).disk.list().unwrap();
+        let count = |prefix| files.iter().filter(|file| file.starts_with(prefix)).count();
+        assert_eq!((loads, snapshots, count("doc-")), (0, 0, 0), "{name}");
+        assert!((1..60).contains(&count("pack-")) && count("log-") < 45, "{files:?}");
+    }
+    let syncs = cluster.peer("ben").disk.syncs();
+    cluster.pass(10_000);
+    assert_eq!(cluster.peer("ben").disk.syncs(), syncs, "an idle peer rests");
+    cluster.power_off("ben");
+    cluster.start("ben");
+    cluster.isolate("ben");
+    (0..600).step_by(37).for_each(|number| assert_eq!(cluster.own_text("ben", docs[number]), text(number)));
 }

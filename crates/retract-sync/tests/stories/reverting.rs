@@ -107,8 +107,13 @@ fn an_authors_runs_are_gathered_from_the_replicas_first() {
     let doc = cluster.create("ada", "Pay.");
     cluster.cut("ada", "cyd");
     cluster.append_saved("ada", doc, " One.");
-    let work =
-        |author: &str| AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false };
+    let work = |author: &str| AuthorWork {
+        author: author.into(),
+        since_ms: 0,
+        until_ms: u64::MAX,
+        spares_accepted: false,
+        task: None,
+    };
     let of = |author| RevertScope::Author(work(author));
     cluster.revert("cyd", doc, of("lawyer"), 5_000).unwrap();
     assert_eq!(cluster.own_text("cyd", doc), "Pay.");
@@ -203,4 +208,44 @@ fn a_withdrawn_request_waits_no_longer() {
     cluster.heal();
     cluster.pass(3_000);
     assert_eq!(cluster.result("ben", ticket), None);
+}
+
+#[test]
+fn an_automatic_run_outlives_an_eviction_and_still_ends() {
+    let tuning = Tuning { memory_budget_bytes: 0, run_pause_ms: 10_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let doc = cluster.create("ada", "");
+    let run = cluster.append("ada", doc, "lawyer", None, "x").run;
+    for (name, named) in [("ada", None), ("ben", Some(run)), ("ben", Some(run)), ("ada", None)] {
+        cluster.pass(7_000);
+        assert_eq!(TRIO.map(|name| cluster.node(name).status().loaded), [0; 3]);
+        cluster.read(name, doc).unwrap();
+        assert_eq!(cluster.append(name, doc, "lawyer", named, "x").run, run);
+    }
+    cluster.pass(11_000);
+    cluster.isolate("cyd");
+    assert!(!is_open(&mut cluster, "cyd", doc, run));
+}
+
+#[test]
+fn an_automatic_run_outlives_a_change_of_holder_and_still_ends() {
+    for types_on in [true, false] {
+        let tuning = Tuning { resting_bytes: 0, run_pause_ms: 20_000, ..Tuning::default() };
+        let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], tuning);
+        let doc = cluster.create("ada", "");
+        cluster.pass(5_000);
+        let [origin, other, _] = cluster.holders(doc)[..] else { panic!("a document has three homes") };
+        cluster.read(origin, doc).unwrap();
+        let run = cluster.append(origin, doc, "lawyer", None, "x").run;
+        cluster.drain(other, origin).unwrap();
+        cluster.pass(12_000);
+        assert!(!cluster.holders(doc).contains(&origin));
+        for _ in 0..3 * u8::from(types_on) {
+            cluster.append(other, doc, "lawyer", Some(run), "x");
+            cluster.pass(15_000);
+        }
+        assert!(!types_on || is_open(&mut cluster, other, doc, run));
+        cluster.pass(if types_on { 7_000 } else { 22_000 });
+        assert!(!is_open(&mut cluster, other, doc, run));
+    }
 }

@@ -30,8 +30,10 @@ fn vandalized() -> (Cluster, DocId) {
 
 impl Cluster {
     fn take_back_bot(&mut self, name: Name, doc: DocId, reason_bytes: usize) -> Result<ChangeId, Error> {
-        let (now, work) =
-            (self.now(), AuthorWork { author: "bot".into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false });
+        let (now, work) = (
+            self.now(),
+            AuthorWork { author: "bot".into(), since_ms: 0, until_ms: u64::MAX, spares_accepted: false, task: None },
+        );
         let signature = self.node(name).sign(now, &writer("lou"), &"?".repeat(LIFTS * reason_bytes));
         let selection = self.node(name).read(now, doc, |document| work.select(document))?.unwrap();
         self.node(name).revert(now, doc, &selection, &Choices::default(), (&signature, None))

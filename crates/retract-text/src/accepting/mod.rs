@@ -7,6 +7,7 @@
 
 mod parts;
 mod seams;
+mod waiting;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -252,7 +253,11 @@ impl Document {
         {
             return Review::Open;
         }
-        let edits = self.view().edits_in(&Target::whole(run));
+        // Each replica asks this before it tells its clients of a revert.
+        let mut all =
+            history.target_ops(&Target::whole(run)).into_iter().flat_map(|ops| self.present.standings_of(ops));
+        let stands = all.any(|(standing, _)| standing == Standing::InEffect);
+        let edits = if stands { self.view().edits_in(&Target::whole(run)) } else { Default::default() };
         let standings = edits.iter().flat_map(|&ops| self.present.standings_of(ops));
         let in_effect = Ops::normalize(standings.filter(|it| it.0 == Standing::InEffect).map(|it| it.1));
         let ([own, _], [_, erased]) = (history.work_of(&edits), history.work_of(&in_effect));

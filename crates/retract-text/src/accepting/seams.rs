@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use retract_prose::{VALUE_CONTEXT, is_letter, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins, may_join};
 
 use super::each;
 use crate::checkout::{OpSet, Standing, View};
@@ -35,9 +35,12 @@ impl Document {
 
 impl View<'_> {
     fn half_words(self, run: RunIx, accepted: &[Ops]) -> Vec<Ops> {
+        if accepted.is_empty() {
+            return Vec::new();
+        }
         let (history, all) = (self.history, Ops::normalize(self.edits_in(&Target::whole(run))));
         let others = without(&all, accepted);
-        if accepted.is_empty() || others.is_empty() {
+        if others.is_empty() {
             return Vec::new();
         }
         let withdrawn = self.that_stand(&all, |standing| standing == Standing::Withdrawn);
@@ -68,7 +71,7 @@ impl Seams<'_> {
             let before = Vec::from_iter(shown.take(VALUE_CONTEXT));
             let spell = |slots: &mut dyn Iterator<Item = Slot>| Vec::from_iter(slots.map(|slot| history.char(slot)));
             let after = self.written_from(first);
-            is_in_word = joins(&spell(&mut before.iter().rev().copied()), &spell(&mut after.take(VALUE_CONTEXT)));
+            is_in_word = may_join(&spell(&mut before.iter().rev().copied()), &spell(&mut after.take(VALUE_CONTEXT)));
             // A change within what one edit wrote is a correction of a word that was whole.
             let ends_edit = |&slot: &Slot| history.written(history.writer(slot).into()).last() == slot;
             if let Some(&left) = before.first().filter(|left| is_in_word && ends_edit(left)) {

@@ -1,11 +1,125 @@
-//! The one canonical encoding of a change. docs/change-format.md gives the layout.
+//! The one canonical encoding of a change.
+//!
+//! The same bytes of a change are hashed, logged and sent between peers. Each change has exactly one encoding: the
+//! decoder refuses padded numbers, unsorted parents, empty lists, unknown flags and trailing bytes.
+//!
+//! Numbers are unsigned LEB128. A string is its length in bytes and its UTF-8. A run's name is 8 bytes, big-endian.
+//!
+//! # Names
+//!
+//! | Name | Is | As text |
+//! | --- | --- | --- |
+//! | Change | The BLAKE3 hash of its bytes, with its run and the number of its last operation as a locator | `HASH-RUN-SEQ` |
+//! | Run, revert | The first 8 bytes of the hash of the change that opened it | 16 hex digits |
+//! | Version | Its newest changes, each as 8 bytes of hash, run and number | `v` and base64url |
+//!
+//! Every change belongs to a run. A run's first change holds its author, label and time, and each later one holds the
+//! hash of the one before, so every name commits to its author. A revert, an undo, a settlement or a write of
+//! attributes is a run of one change.
+//!
+//! # A change
+//!
+//! New runs are in format 2. All changes of a run have the format of its first. A run of format 1 is read, reverted and
+//! closed, and takes no new edits.
+//!
+//! | Field | Present | Content |
+//! | --- | --- | --- |
+//! | Flags | Always | The format in the high four bits. Then 1: opens a run, 2: has fields, 4: the previous change is a parent, 8: has other parents. |
+//! | Opening | If it opens a run | A byte with the role (bits 0-2: import, edits, revert, undo, attributes, settlement), the author's kind (bits 3-4: person, agent, admin), "automatic" (bit 5), "has a token" (bit 6) and, from format level 2 on, "a Word paragraph that it moves counts in its new list" (bit 7). For an undo, the run that it undoes. Author, label, origin peer, time in milliseconds, nonce, any token as the 8 bytes of its ID and its date, and the number of the edit rules. |
+//! | Previous change | Otherwise | Run, number, hash |
+//! | Parents | Flag 8 | A count, then run, number and hash of each, sorted |
+//! | Fields | Flag 2 | A count, then each as `tag << 1 \| shows`, a length and its bytes, in the order of the tags. Tag 0 is the key: 12 bytes that digest the author and the key, and 4 that digest the request. An import's tags 1 and 2, both with `shows`, are its Word file and the source map that `crates/retract-word/src/map.rs` defines. An edit's tag 3 names the characters whose format its new ones take, as in `crates/retract-text/src/models.rs`. Its tag 4 has its notes, each as the number of its first operation, that after its last, and its text. |
+//! | Operations | Always | At least one, up to the end |
+//!
+//! The opening of a run of edits has no parents, so a first edit may be based on a version older than its run. A
+//! keystroke takes about 48 bytes.
+//!
+//! An operation starts with flags (1: text, 2: left origin, 4: right origin, 8: replaces, 16: more typing at its end
+//! cannot change a claim, 32: effects), followed by those fields. Text with a right origin is its left child in Fugue's
+//! tree, and otherwise the right child of its left origin. Siblings sort by their lean, then "replaces" first, then by
+//! run and character number, and in a run that forked by their text and their fork.
+//!
+//! Effects are a count, and then each as `tag << 1 | shows`, a length and its bytes. `shows` says that the text cannot
+//! be worked out without it.
+//!
+//! | Tag | Effect | Content | Shows |
+//! | --- | --- | --- | --- |
+//! | 0, 1, 3 | Delete, cover, keep | A span of characters | Yes |
+//! | 2 | Inherit | An operation, all of whose covers this one shares | Yes |
+//! | 4 | Excuse | An operation that may not hide the characters just kept | Yes |
+//! | 5 | Level of a run | The run, and the level. Odd is taken back. | Yes |
+//! | 6, 9 | Level of edits, and of edits withdrawn by their author | A count, spans of operations in one run, and the level | Yes |
+//! | 7 | Attribute | A name and a value | No |
+//! | 8 | Close | The time in milliseconds | No |
+//! | 10 | Release | An operation, which is withdrawn while this one is in effect | Yes |
+//! | 11 | Needs | An operation, without which this one is not in effect. In a reviewer's run, only on one that ends or spares no other. | Yes |
+//! | 12 | Judges | The opening of the run whose replacement this claim is about. In the revert of an author, that of a run of which it found a part taken back. In the companions with which release ff5ea87e took back an author it named other steps, and is no longer read. | No |
+//! | 13 | Span end | An operation at one end of the span that a revert selected | No |
+//! | 14, 15, 16 | Destination, opens, closes | A marker. A move lists its destination, and then each part's two ends. | Yes |
+//! | 17 | Withdraw | A target, which is withdrawn while this operation is in effect | Yes |
+//! | 18 | Restates | The same, and also while this operation is taken back | Yes |
+//! | 19 | While | A target. This operation is in effect only while its level is odd. | Yes |
+//! | 20, 21 | The choices `keep` and `original` | A target | Yes |
+//! | 22 | Lean | A number by which the text sorts among its siblings | Yes |
+//! | 23 | Soft | Bit 1: the text's first character is a soft space. Bit 2: its last is. | Yes |
+//! | 24 | Marker | Zero. The text is one marker, which never shows. | Yes |
+//! | 25 | Aside | The rules added this to the edit before it: 0 upkeep, or a claim on 1 a value, 2 a replacement, 3 a soft space, 4 a supplied sentence | No |
+//! | 26 | Adjusted | Zero. The change left another text than its request spelt out. | No |
+//! | 27 | Next line | Zero. This is the next line of the same splice. | No |
+//! | 28 | Unless | An edit. This operation is withdrawn in every version that holds a veto of it. | Yes |
+//! | 29 | Vetoes | An edit. The veto counts whatever the standing of this operation is. | Yes |
+//! | 30 | Outgrown | A claim that has lost its reason, but that the page relies on. A later change releases it. | No |
+//! | 31 | Settles | A place's name, and what was done there | No |
+//!
+//! A run numbers its characters and its operations from zero. A reference is `number << 2 | other run << 1 | ranked`,
+//! then the run unless it is the change's own, then the rank unless it is zero. A span is a reference to its last
+//! member and a length. A target is a count and spans of operations in one run, or zero and a whole run.
+//!
+//! Attributes under `handover/` say that a run goes on with another token or after a readmission, and those under
+//! `lapse/` which of its edits outlasted their access. `crates/retract-text/src/stints.rs` has their form. One under
+//! `called-off/` has servers undo any revert of that sweep which still turns up.
+//!
+//! ## Room to grow
+//!
+//! | A peer meets | It |
+//! | --- | --- |
+//! | An unknown field or effect without `shows` | Applies the rest, and stores and passes on the change byte for byte |
+//! | One with `shows`, an unknown role or kind of author, or a later format | Answers `NeedsUpgrade` and changes nothing |
+//!
+//! ## Resends
+//!
+//! An edit that is sent again is recognised without planning it, so it shows once whatever rules planned its first
+//! copy.
+//!
+//! | The first copy | Is known by |
+//! | --- | --- |
+//! | Has its writer's key | That key |
+//! | Starts with an operation that is just its one splice | The change before it, its parents, and that operation |
+//! | Any other in format 2 | A fingerprint of the request, in the key's place |
+//! | Any other in format 1 | The change before it, its parents, and the text that it led to |
+//!
+//! A peer plans nothing in a run whose opening names other rules than its own. It answers a new edit there with
+//! `run_closed`, once it has heard from every home and from the writer's laptops. Until then it answers `unavailable`,
+//! and names who is silent.
+//!
+//! ## Format 1
+//!
+//! It has no settlements, no number of the rules, and one operation in an opening. Flag 2 means that the key's 16 bytes
+//! follow. An effect is one byte of tag, from 0 to 9, and its content with no length. An operation's flag 16 means that
+//! it continues a burst of keys, and siblings from one run do not sort by their text.
+//!
+//! ## Forks
+//!
+//! Two changes may follow the same one, for example when an agent sends two edits with one base. Both count. Several of
+//! a change's ancestors can then have one number, and the rank says which is meant: the one on the change's own path
+//! comes first, and the others follow by the hashes of the changes at which their paths part.
 
 mod attachment;
 mod label;
 mod opening;
 mod operation;
 
-pub(crate) use attachment::{attachment_in, models_in};
+pub(crate) use attachment::{attachment_in, models_in, notes_in};
 pub use label::Label;
 pub(crate) use opening::{Opening, Role};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
@@ -184,8 +298,8 @@ impl Header {
 #[derive(Default)]
 pub(crate) struct Fields {
     pub key: Option<Key>,
-    /// The length of a file, of its map and of the models, each with how many bytes follow it.
-    pub attachment: [Option<[u32; 2]>; 3],
+    /// The length of a file, of its map, of the models and of the notes, each with how many bytes follow it.
+    pub attachment: [Option<[u32; 2]>; 4],
     /// Some are unknown here, and whether the change cannot be applied without one of those.
     pub unknown: bool,
     pub needs_upgrade: bool,
@@ -194,7 +308,7 @@ pub(crate) struct Fields {
 impl Fields {
     /// Whether they hold more than the history keeps apart from a change's bytes.
     pub fn are_opaque(&self) -> bool {
-        self.unknown || self.attachment != [None; 3]
+        self.unknown || self.attachment != [None; 4]
     }
 
     fn read(reader: &mut Reader, format: u8) -> Result<Self, Error> {

@@ -16,6 +16,7 @@ const RULES_OF_IMPORTS: u32 = 2;
 const RULES_WITH_IMPORTS: u32 = 3;
 
 const HAS_TOKEN: u8 = 64;
+const RELISTS: u8 = 128;
 
 fn rules_for(role: Role) -> u32 {
     if role == Role::Import { RULES_OF_IMPORTS } else { RULES }
@@ -48,11 +49,13 @@ pub(crate) struct Opening {
     pub format: u8,
     /// The rules that plan its edits.
     pub rules: u32,
+    /// A Word paragraph that it moves counts in the list that it comes into.
+    pub relists: bool,
 }
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role) }
+        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role), relists: false }
     }
 
     pub fn with_import(self, is_importing: bool) -> Self {
@@ -79,7 +82,8 @@ impl Opening {
             Role::Attributes => 4,
             Role::Settle => 5,
         };
-        out.byte(role | (*kind as u8) << 3 | u8::from(*automatic) << 5 | flag(token.is_some(), HAS_TOKEN));
+        let marks = u8::from(*automatic) << 5 | flag(token.is_some(), HAS_TOKEN) | flag(self.relists, RELISTS);
+        out.byte(role | (*kind as u8) << 3 | marks);
         if let Role::Undo(undone) = self.role {
             out.raw(&undone.0.to_be_bytes());
         }
@@ -109,8 +113,8 @@ impl Opening {
             5 if format > 1 => Role::Settle,
             _ => return Err(unknown()),
         };
-        let has_token = format > 1 && flags & HAS_TOKEN != 0;
-        let kind = match (flags ^ flag(has_token, HAS_TOKEN)) >> 3 & !4 {
+        let [has_token, relists] = [HAS_TOKEN, RELISTS].map(|bit| format > 1 && flags & bit != 0);
+        let kind = match (flags ^ flag(has_token, HAS_TOKEN) ^ flag(relists, RELISTS)) >> 3 & !4 {
             0 => AuthorKind::Person,
             1 => AuthorKind::Agent,
             2 => AuthorKind::Admin,
@@ -122,6 +126,6 @@ impl Opening {
             || Ok::<_, Error>(TokenId { id: u64::from_be_bytes(reader.array()?), issued_ms: reader.varint()? });
         let token = has_token.then(&mut token).transpose()?;
         let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0, token };
-        Ok(Self { role, signature, format, rules: if format > 1 { reader.u32()? } else { 1 } })
+        Ok(Self { role, signature, format, rules: if format > 1 { reader.u32()? } else { 1 }, relists })
     }
 }

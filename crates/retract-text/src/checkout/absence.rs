@@ -4,7 +4,7 @@
 use std::cmp::Ordering;
 use std::sync::Mutex;
 
-use super::{Checkout, Cursor, View};
+use super::{Checkout, Cursor, Form, Fragment, View};
 use crate::local::{Slot, count_step};
 
 /// Fewer absent fragments in a row are not worth remembering.
@@ -38,6 +38,23 @@ impl View<'_> {
     pub(super) fn beside(&self, at: Cursor, forward: bool) -> Option<Cursor> {
         let next = self.step(at, forward)?;
         if self.lacks_all(next) { self.past_absent(next, forward) } else { Some(next) }
+    }
+
+    /// The same for a caller that has the fragment at `at`, and wants the next one too.
+    #[inline(always)]
+    pub(super) fn neighbour(&self, at: Cursor, own: &Fragment, forward: bool) -> Option<(Cursor, Fragment)> {
+        if let Some((next, one)) = self.tree.in_leaf_beside(at, forward)
+            && (if forward { one.form() } else { own.form() }) != Form::Marker
+            && one.slots.start < self.standings[one.slots.chain as usize].cut_char
+        {
+            return Some((next, one));
+        }
+        self.far_neighbour(at, forward)
+    }
+
+    #[inline(never)]
+    fn far_neighbour(&self, at: Cursor, forward: bool) -> Option<(Cursor, Fragment)> {
+        self.beside(at, forward).map(|next| (next, self.tree.get(next)))
     }
 
     #[inline(always)]

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Checkout, Mark, MarkKind, MarkList, Marks, Standing};
 use crate::history::History;
-use crate::local::{Effect, Op, Ops, Slots, count_step};
+use crate::local::{ChainIx, Effect, Op, Ops, Slots, count_step};
 use crate::snug::Snug;
 
 /// A list up to this long is read as it is.
@@ -37,6 +38,8 @@ pub(super) struct Digests {
     entries: Vec<Entry>,
     /// The marks that digests leave out, each with the oldest list that starts with one of them.
     left_out: BTreeMap<(Op, MarkKind), MarkList>,
+    /// By chain, the operation from which on none has ever been left out. Steps mostly pass only those.
+    whole_from: FxHashMap<ChainIx, u32>,
 }
 
 impl Digests {
@@ -151,6 +154,8 @@ impl Checkout {
                 if is_dead {
                     let oldest = self.marks.digests.left_out.entry((op, mark.kind)).or_insert(whole);
                     *oldest = whole.min(*oldest);
+                    let from = self.marks.digests.whole_from.entry(op.chain).or_default();
+                    *from = (op.seq + 1).max(*from);
                 }
             }
             if !is_dead {
@@ -182,6 +187,9 @@ impl Checkout {
     pub(super) fn revive(&mut self, history: &History, changed: &[Ops]) {
         let (mut slots, mut floor) = (SmallVec::<[Slots; 4]>::new(), MarkList::MAX);
         for &Ops { chain, start, end } in changed.iter().filter(|ops| !ops.is_empty()) {
+            if self.marks.digests.whole_from.get(&chain).is_none_or(|&from| from <= start) {
+                continue;
+            }
             let [from, to] = [start, end].map(|seq| (Op { chain, seq }, MarkKind::Delete));
             let left_out = self.marks.digests.left_out.range(from..to).map(|(&mark, _)| mark);
             for (op, kind) in left_out.filter(|&(op, kind)| !self.is_dead(kind, op)).collect::<Vec<_>>() {

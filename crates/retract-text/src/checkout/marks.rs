@@ -166,6 +166,11 @@ impl Marks {
         })
     }
 
+    /// Whether a list names the same operations for every slot.
+    pub fn are_even(&self, list: MarkList) -> bool {
+        self.iter(list).all(|mark| mark.step == 0)
+    }
+
     /// The operations that mark slot `n` in one way, whatever their standing.
     pub fn of_kind(&self, list: MarkList, n: u32, kind: MarkKind) -> impl Iterator<Item = Op> + Clone {
         self.iter(list).filter(move |mark| mark.kind == kind).map(move |mark| mark.op(n))
@@ -190,11 +195,15 @@ impl Marks {
     /// The same, for some of a list's marks that include all which act.
     #[inline(always)]
     pub(super) fn shows_with(
-        marks: impl Iterator<Item = Mark>,
+        marks: impl Iterator<Item = Mark> + Clone,
         n: u32,
         mut written: bool,
         acts: impl Fn(MarkKind, Op) -> bool,
     ) -> bool {
+        // Most hidden text was taken back, and has gathered many covers since.
+        if !written && marks.clone().all(|mark| mark.kind != MarkKind::Keep) {
+            return false;
+        }
         // A keep is newer than those that it excuses, so it comes first in the list.
         let (mut excused, mut settled) = (SmallVec::<[Op; 2]>::new(), 0);
         for mark in marks {

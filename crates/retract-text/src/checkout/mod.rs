@@ -1,6 +1,71 @@
 //! The text at one version of a history: the order of the slots, and which of them show.
 //!
 //! A checkout holds nothing that does not follow from the history, and several can share one.
+//!
+//! docs/engine.md is the introduction.
+//!
+//! # Terms
+//!
+//! | Term | Meaning |
+//! | --- | --- |
+//! | Slot | One inserted character. It keeps its name and its place in the *slot order* (Fugue's) for good, shown or hidden. |
+//! | Operation | One insertion with any number of effects, such as deletions. A *change* is one or more operations, named by its hash. |
+//! | Run | One author's stretch of work, and the usual unit of a revert. A revert, an undo or a settlement is a run of one change. |
+//! | Chain | A straight stretch of a run's operations. A run that forks has several, and replicas may cut it differently. |
+//! | Level | A number on a *target*, which is a run, some of its edits, or a *step*: a revert, a settlement or an undo. It is the greatest that was written by a step whose own level is even, or by an edit. Odd means taken back. The first operation of a step has the levels that it turns, and the second of a take-back those that it found odd. |
+//! | Standing | What an operation is in one version: absent, in effect, withdrawn by its author, or reverted |
+//! | History | Every change that a replica holds. It only grows. |
+//! | Checkout | The slots, and which of them show, at one version of a history. The *present* is the one at the newest. |
+//! | Mark | What a deletion, a cover or a keep leaves on a slot, for good. A slot with many has a *digest* of those that are not dead, which is all that an edit or a revert reads. |
+//! | Keep | Shows a slot although its writer is taken back, and although the deletions and covers that it *excuses* act |
+//! | Cover | Hides a slot that was hidden already, so that it stays so when its first hider is taken back |
+//! | Inherit | Shares all the covers of an earlier operation, so that overwriting one spot many times stays linear |
+//! | Release | Withdraws an earlier operation: a claim that is outdated, or for a redo, the Ctrl-Z. Once others have deleted at a held replacement, no later row releases that hold. |
+//! | Needs | Makes an operation depend on another run's edit being in effect |
+//! | Veto | Ends, for good, the operations that *yield* to vetoes of one edit. It lets two writers who have not seen each other agree on a move, or on where a word ends. |
+//! | Soft space | A space that shows only where two words would otherwise touch. A plain one *turns soft* while a revert or an undo would leave it next to another (`rules/blanks.rs`). |
+//! | Marker | A slot that never shows. A move names one as its destination, and two for each *part* that it takes. |
+//! | Lean | A number by which slots at one place sort first. It puts text on the right side of markers that its writer has not seen. |
+//! | Anchor | A name for a character, with a side, that is equal on all replicas. It follows the character through moves and reverts. |
+//! | Choice | A reviewer's `keep` or `original` for a passage, stored in the revert. `exact` stores nothing. |
+//!
+//! # The exact rule of what shows
+//!
+//! 1. **Operations** (`standings.rs`, `links.rs`). An operation of the version is in effect unless one of these holds:
+//!    - It is withdrawn: a Ctrl-Z or a release in effect names it, or its author's own target holds it at an odd level.
+//!      An edit that *restates* it, as a paste does its cut, withdraws it also while that edit is reverted.
+//!    - It yields to vetoes of an edit, and the version holds one (`vetoes.rs`). It then counts as withdrawn.
+//!    - A revert's target holds it at an odd level, and no `keep` choice in effect names it.
+//!    - An operation that it needs is not in effect.
+//!    - It is a choice, or a settlement's edit at a revert's place, and that revert's target is at an even level.
+//!    - It is an `original` choice, and a concurrent revert or settlement has chosen `keep` for one of its edits, or a
+//!      concurrent revert that stands holds one without choosing `original` there. Only a `keep` beats a settlement's
+//!      removal, which is marked in the same way. Neither counts if a concurrent `original` that stands came before or
+//!      after it on its side. Nor does a revert if it repeats one that it saw, or if the choice saw a copy of it with
+//!      the same key. Nor does an undo. These exceptions and the next rule hold for choices written under rules 3 or
+//!      later.
+//!    - It is a choice, and a decision that stands releases the like choice of another copy of its request.
+//!    - It writes a value again for an `original`, and an older, concurrent one in effect writes the same value at the
+//!      same place.
+//! 2. **Slots** (`marks.rs`). A deletion or a keep *acts* while its operation is in effect. A cover also acts while any
+//!    operation that inherits it, directly or through others, is in effect. A slot shows if its writer is in effect or
+//!    a keep acts on it, and every deletion and cover that acts on it is excused by a keep that acts. A marker never
+//!    shows.
+//! 3. **Order** (`arrangement.rs`). Moves in effect apply oldest first, by Lamport time and then by name. A slot
+//!    belongs to the part that opens last among those that hold it, and shows directly before that move's destination.
+//!    A move is skipped if its destination would then lie inside what it moves. All other slots show in slot order.
+//! 4. **Soft spaces** (`spaces.rs`). A soft space that passes rule 2 and has no acting keep must also be the first such
+//!    in its gap, in the order of rule 3, between two characters that would touch. It never shows inside a *row*:
+//!    between a character and the next that its run wrote, if that was put directly after it.
+//!
+//! | No soft space shows | Characters |
+//! | --- | --- |
+//! | On either side of | An end of the text, blanks, ASCII controls, `" ' / * _ – —`, Thai, Lao, Burmese, Khmer, Chinese, Japanese, and the empty planes |
+//! | After | `( [ { “ ‘` |
+//! | Before | `) ] } ” ’ . , ; : ! ? %` |
+//!
+//! A revert, an undo, a preview and a look at an older version are one step (`settle.rs`). It changes the standing of
+//! some operations, and applies these rules again to the slots that they wrote or marked.
 
 mod absence;
 mod apply;

@@ -64,6 +64,11 @@ impl Checkout {
         (0..).zip(&self.levels).filter(|(_, level)| *level % 2 == 1).map(|(target, _)| target)
     }
 
+    /// Whether it shows the levels of a step that is being planned.
+    pub fn is_supposing(&self) -> bool {
+        !self.supposed.is_empty()
+    }
+
     pub fn has_moves(&self) -> bool {
         self.arrangement.is_some()
     }

@@ -128,10 +128,18 @@ impl<'v> View<'v> {
 
     /// The longest stretch at the start of `slots`, whose first is in the fragment at `at`.
     #[inline(always)]
-    pub(crate) fn stretch(&self, at: Cursor, mut slots: Slots, set: &OpSet) -> Stretch {
-        let fragment = self.tree.get(at);
+    pub(crate) fn stretch(&self, at: Cursor, slots: Slots, set: &OpSet) -> Stretch {
+        self.stretch_of((at, self.tree.get(at)), slots, set)
+    }
+
+    #[inline(always)]
+    fn stretch_of(&self, (at, fragment): (Cursor, Fragment), mut slots: Slots, set: &OpSet) -> Stretch {
         slots.end = slots.end.min(fragment.slots.end);
-        let (writer, same) = self.standings[slots.chain as usize].at_char(slots.start);
+        // Text that shows without a keep has its writer in effect. A soft space may only be held as it was.
+        let (writer, same) = match fragment.visible() && fragment.marks() == 0 && fragment.form() == Form::Text {
+            true => (Standing::InEffect, 0..u32::MAX),
+            false => self.standings[slots.chain as usize].at_char(slots.start),
+        };
         let (written, listed) = locate(&set.written, slots.chain, slots.start);
         let end = self.even_end(&Fragment { slots, ..fragment }, same.end.min(listed.end), &set.ops);
         let (marks, visible) = (fragment.marks(), fragment.visible());
@@ -150,31 +158,51 @@ impl<'v> View<'v> {
     /// The next stretch that is not absent.
     #[inline(always)]
     pub(crate) fn stretch_after(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
-        loop {
-            let slots = self.tree.get(at).slots;
-            if n < slots.end.min(self.standings[slots.chain as usize].cut_char) {
-                return Some(self.stretch(at, Slots { start: n, ..slots }, set));
-            }
-            at = self.beside(at, true)?;
-            n = self.tree.get(at).slots.start;
+        let mut own = self.tree.get(at);
+        if n >= own.slots.end || n >= self.standings[own.slots.chain as usize].cut_char {
+            (at, own) = self.neighbour(at, &own, true)?;
+            n = own.slots.start;
         }
+        Some(self.stretch_of((at, own), Slots { start: n, ..own.slots }, set))
     }
 
     /// The previous stretch that is not absent.
     #[inline(always)]
     pub(crate) fn stretch_before(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
-        loop {
-            let slots = self.tree.get(at).slots;
-            let mut rest = Slots { end: n.min(slots.end).min(self.standings[slots.chain as usize].cut_char), ..slots };
-            while !rest.is_empty() {
-                let stretch = self.stretch(at, rest, set);
-                if stretch.slots.end == rest.end {
-                    return Some(stretch);
-                }
-                rest.start = stretch.slots.end;
-            }
-            (at, n) = (self.beside(at, false)?, u32::MAX);
+        let mut own = self.tree.get(at);
+        if n <= own.slots.start || own.slots.start >= self.standings[own.slots.chain as usize].cut_char {
+            ((at, own), n) = (self.neighbour(at, &own, false)?, u32::MAX);
         }
+        Some(self.last_stretch((at, own), n, set))
+    }
+
+    /// The last stretch of a fragment before its slot `n`.
+    #[inline(always)]
+    fn last_stretch(&self, (at, own): (Cursor, Fragment), n: u32, set: &OpSet) -> Stretch {
+        let end = n.min(own.slots.end).min(self.standings[own.slots.chain as usize].cut_char);
+        let mut rest = Slots { end, ..own.slots };
+        loop {
+            let stretch = self.stretch_of((at, own), rest, set);
+            if stretch.slots.end == end {
+                return stretch;
+            }
+            rest.start = stretch.slots.end;
+        }
+    }
+
+    /// The nearest stretch that shows on one side of a point, unless that takes a search.
+    #[inline]
+    pub(crate) fn shown_near(&self, Point { at, n }: Point, forward: bool) -> Option<Stretch> {
+        let (own, nobody) = (self.tree.get(at), OpSet::EMPTY);
+        let (found, n) = match own.form() {
+            Form::Marker => return None,
+            _ if own.visible() && (if forward { n < own.slots.end } else { n > own.slots.start }) => ((at, own), n),
+            _ => (self.tree.shown_in_leaf(at, forward)?, if forward { 0 } else { u32::MAX }),
+        };
+        Some(match forward {
+            true => self.stretch_of(found, Slots { start: n.max(found.1.slots.start), ..found.1.slots }, &nobody),
+            false => self.last_stretch(found, n, &nobody),
+        })
     }
 
     /// The stretches from a point on, forwards or backwards.

@@ -26,6 +26,12 @@ impl LongEdits {
 }
 
 impl History {
+    /// The edit that an operation is, or is an aside of.
+    #[inline]
+    pub fn edit_of(&self, op: Op) -> Op {
+        if self.is_aside(op) { Op { seq: self.whole_edits(op.into()).start, ..op } } else { op }
+    }
+
     /// Some operations, widened to whole edits: each with the asides that follow it.
     pub fn whole_edits(&self, ops: Ops) -> Ops {
         let Ops { chain, mut start, mut end } = ops;

@@ -8,11 +8,13 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use compact_str::CompactString;
+use ecow::EcoVec;
 use smallvec::SmallVec;
 
 use super::Run;
 use super::chars::Chars;
 use super::graph::{Graph, Segment};
+use super::guide::Guide;
 use super::strokes::{Body, NO_SLOT, Row, SOFT_EFFECTS, Stroke, Strokes};
 use crate::local::{ChainIx, Effect, Link, Lv, Operation, Ops, Origins, RunIx, Slot, Slots, count_step};
 use crate::snug::Snug;
@@ -68,6 +70,11 @@ pub(crate) struct Chain {
     packed: Box<[u8]>,
     /// Its segments in order: the first operation of each, and its index in the graph.
     pub segments: SmallVec<[(u32, u32); 2]>,
+    segments_by_seq: Guide,
+    /// A bit for each operation from the first on, set if another releases it.
+    released: EcoVec<u64>,
+    /// No operation needs one of its own from this on, or yields to vetoes of that.
+    pub needed_before: u32,
     /// From this operation on its writer saw nothing new, so each one's Lamport time is its number and so much more.
     pub steady: (u32, u32),
     /// The chain that holds the operation before `first_seq`.
@@ -99,6 +106,9 @@ impl Chain {
             strokes: Strokes::default().into(),
             packed: Box::default(),
             segments: SmallVec::new(),
+            segments_by_seq: Guide::default(),
+            released: EcoVec::new(),
+            needed_before: 0,
             steady: (u32::MAX, 0),
             parent,
         }
@@ -109,9 +119,29 @@ impl Chain {
     pub fn add_segment(&mut self, graph: &Graph, index: u32) {
         let Segment { seq, clock, .. } = graph.segments[index as usize];
         self.segments.push((seq, index));
+        self.segments_by_seq.note_length(self.segments.len());
         if self.steady.0 == u32::MAX || self.steady.1 != clock.wrapping_sub(seq) {
             self.steady = (seq, clock.wrapping_sub(seq));
         }
+    }
+
+    /// The index in the graph of an operation's segment.
+    #[inline]
+    pub fn segment_of(&self, seq: u32) -> u32 {
+        self.segments[self.segments_by_seq.find(&self.segments, |&(first, _)| first, seq)].1
+    }
+
+    pub fn note_released(&mut self, seq: u32) {
+        let at = (seq - self.first_seq) as usize;
+        self.released.extend(std::iter::repeat_n(0, (at / 64 + 1).saturating_sub(self.released.len())));
+        self.released.make_mut()[at / 64] |= 1 << (at % 64);
+    }
+
+    /// Whether any operation releases this one, whatever its standing.
+    #[inline(always)]
+    pub fn is_ever_released(&self, seq: u32) -> bool {
+        let at = seq.wrapping_sub(self.first_seq) as usize;
+        self.released.get(at / 64).is_some_and(|bits| bits & 1 << (at % 64) != 0)
     }
 
     /// Fills an empty chain. Nothing may look at its strokes until `unpack` has accepted them.
@@ -134,9 +164,14 @@ impl Chain {
         Ok(self.strokes.get_or_init(|| strokes))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn strokes(&self) -> &Strokes {
-        self.strokes.get().unwrap_or_else(|| self.unpack().expect("packed strokes were checked or written here"))
+        self.strokes.get().unwrap_or_else(|| self.wake())
+    }
+
+    #[cold]
+    fn wake(&self) -> &Strokes {
+        self.unpack().expect("packed strokes were checked or written here")
     }
 
     pub fn packed(&self) -> Cow<'_, [u8]> {
@@ -202,7 +237,7 @@ impl Chain {
         self.text.push_str(&op.text);
         let (written, continues, replaces) = (self.next_char() - n, op.continues, op.origins.replaces);
         let (left, right) = (op.origins.left.unwrap_or(NO_SLOT), op.origins.right.unwrap_or(NO_SLOT));
-        let Strokes { list, effects, .. } = self.strokes.get_mut().expect("they were just unpacked");
+        let Strokes { list, effects, by_seq, by_char } = self.strokes.get_mut().expect("they were just unpacked");
         let last = list.make_mut().last_mut();
         let body = match (written, &op.effects[..]) {
             (1.., []) if op.origins.lean == 0 => {
@@ -253,18 +288,46 @@ impl Chain {
             }
         };
         list.push_snug(Stroke { seq, n, body });
+        by_seq.note_length(list.len());
+        by_char.note_length(list.len());
     }
 
-    /// The index of the last stroke for which `before` holds. Most look-ups want the newest.
-    fn last_stroke(&self, before: impl Fn(&Stroke) -> bool) -> usize {
+    /// Its strokes, and which of them holds an operation.
+    #[inline(always)]
+    fn find_stroke(&self, seq: u32) -> (&Strokes, usize) {
         count_step();
-        let Strokes { list, finger, .. } = self.strokes();
-        let last = list.len() - 1;
-        if before(&list[last]) { last } else { finger.partition_point(list, before) - 1 }
+        let strokes = self.strokes();
+        (strokes, strokes.by_seq.find(&strokes.list, |stroke| stroke.seq, seq))
     }
 
+    #[inline]
     fn stroke_of(&self, seq: u32) -> usize {
-        self.last_stroke(|stroke| stroke.seq <= seq)
+        self.find_stroke(seq).1
+    }
+
+    #[inline(always)]
+    fn stroke_at(&self, seq: u32) -> &Stroke {
+        let (strokes, index) = self.find_stroke(seq);
+        &strokes.list[index]
+    }
+
+    /// The stroke that wrote character `n`.
+    #[inline(always)]
+    fn stroke_with(&self, n: u32) -> &Stroke {
+        count_step();
+        let Strokes { list, by_char, .. } = self.strokes();
+        &list[by_char.find(list, |stroke| stroke.n, n)]
+    }
+
+    /// The characters that one of its operations wrote.
+    pub fn chars_of(&self, seq: u32) -> Range<u32> {
+        let (Strokes { list, .. }, index) = self.find_stroke(seq);
+        let start = chars_before_in(&list[index], seq);
+        match list[index].body {
+            Body::Insert { row: Row::Typing | Row::Judged, .. } | Body::Soft { .. } => start..start + 1,
+            Body::Erase { .. } => start..start,
+            _ => start..list.get(index + 1).map_or_else(|| self.next_char(), |next| next.n),
+        }
     }
 
     /// How many characters the run had written before operation `seq`.
@@ -278,12 +341,12 @@ impl Chain {
     }
 
     fn chars_before_inner(&self, seq: u32) -> u32 {
-        chars_before_in(&self.strokes().list[self.stroke_of(seq)], seq)
+        chars_before_in(self.stroke_at(seq), seq)
     }
 
     /// The operation that wrote character `n`.
     pub fn writer(&self, n: u32) -> u32 {
-        let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
+        let stroke = self.stroke_with(n);
         if let Body::Insert { row: Row::Typing | Row::Judged, .. } = stroke.body {
             stroke.seq + (n - stroke.n)
         } else {
@@ -293,11 +356,11 @@ impl Chain {
 
     /// The first character of the row in which character `n` was written, each the right child of the one before.
     pub fn stroke_start(&self, n: u32) -> u32 {
-        self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)].n
+        self.stroke_with(n).n
     }
 
     pub fn origins(&self, own: ChainIx, n: u32) -> Origins {
-        let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
+        let stroke = self.stroke_with(n);
         match stroke.body {
             Body::Insert { replaces, left, right, .. } if stroke.n == n => {
                 Origins { left: some(left), right: some(right), replaces, lean: 0 }
@@ -322,7 +385,7 @@ impl Chain {
 
     /// Operation `seq` as it was pushed.
     pub fn operation(&self, own: ChainIx, seq: u32) -> Operation<'static> {
-        let stroke = &self.strokes().list[self.stroke_of(seq)];
+        let stroke = self.stroke_at(seq);
         let mut op = Operation { continues: stroke.continues(seq), ..Operation::default() };
         let chars = self.chars_before(seq)..self.chars_before(seq + 1);
         if !chars.is_empty() {
@@ -336,7 +399,7 @@ impl Chain {
     /// The direction of the row of erasures that an operation is in, or zero.
     #[inline]
     pub fn erasing_step(&self, seq: u32) -> i8 {
-        match self.strokes().list[self.stroke_of(seq)].body {
+        match self.stroke_at(seq).body {
             Body::Erase { forward, .. } => i8::from(forward) * 2 - 1,
             _ => 0,
         }
@@ -345,18 +408,19 @@ impl Chain {
     /// An operation's effects as they are stored. Plain typing and erasing have none.
     #[inline]
     pub fn stored_effects(&self, seq: u32) -> &[Effect] {
-        self.strokes().effects_of(&self.strokes().list[self.stroke_of(seq)])
+        let (strokes, index) = self.find_stroke(seq);
+        strokes.effects_of(&strokes.list[index])
     }
 
     /// The same, or none unless one of them binds.
     #[inline]
     pub fn effects_if_bound(&self, seq: u32) -> &[Effect] {
-        let stroke = &self.strokes().list[self.stroke_of(seq)];
+        let stroke = self.stroke_at(seq);
         if let Body::General { binds: true, .. } = stroke.body { self.strokes().effects_of(stroke) } else { &[] }
     }
 
     pub fn continues(&self, seq: u32) -> bool {
-        let stroke = &self.strokes().list[self.stroke_of(seq)];
+        let stroke = self.stroke_at(seq);
         stroke.continues(seq)
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::guide::Guide;
 use super::walk::Walk;
 use crate::local::{ChainIx, Lv, Op, count_step};
 use crate::review::meter::spend;
@@ -34,6 +35,8 @@ pub(crate) struct Segment {
     /// How many heads the graph had once this was added, and the first change that names its last as a parent.
     width: u16,
     first_child: Lv,
+    /// Its writer had seen every change before this that has parents. It trails by about one round trip, however many overlap.
+    floor: Lv,
 }
 
 impl Segment {
@@ -58,10 +61,41 @@ impl Segment {
     }
 }
 
+/// Finds out whether some changes include all that were this replica's heads when it had taken one of them.
+struct Prefix {
+    last: Lv,
+    /// How many heads there were then, and how many of those have been met.
+    width: u16,
+    met: usize,
+}
+
+impl Prefix {
+    /// For the newest of some changes, and for the second newest.
+    #[inline]
+    fn among(changes: &[Lv]) -> [Option<Self>; 2] {
+        let newest = changes.iter().copied().max();
+        let second = changes.iter().copied().filter(|&lv| Some(lv) < newest).max();
+        [newest, second].map(|last| last.map(|last| Self { last, width: u16::MAX, met: 0 }))
+    }
+
+    #[inline]
+    fn note(&mut self, change: Lv, segment: &Segment, ends_segment: bool) {
+        self.width = if change == self.last { segment.width } else { self.width };
+        let was_head = change == self.last || (change < self.last && ends_segment && segment.first_child > self.last);
+        self.met += usize::from(was_head);
+    }
+
+    /// If they do, how many operations the replica held then.
+    fn len(&self) -> Option<Lv> {
+        (self.width < u16::MAX && self.met == usize::from(self.width)).then_some(self.last + 1)
+    }
+}
+
 /// A change is known here by the [`Lv`] of its last operation.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Graph {
     pub segments: Vec<Segment>,
+    by_lv: Guide,
     /// Lists of parents, each sorted and after its length. Writers who had seen the same share one.
     lists: Vec<Lv>,
     last_list: u32,
@@ -170,12 +204,15 @@ impl Graph {
     }
 
     pub fn push_segment(&mut self, first: Op, count: u32, batch: bool, parents: &[Lv]) -> u32 {
-        let (lv, mut clock) = (self.len, 0);
+        let (lv, mut clock, mut floor) = (self.len, 0, 0);
+        let mut prefixes = Prefix::among(parents);
         for &parent in parents {
             let index = self.segment_of(parent);
             let is_last = parent + 1 == self.segment_end(index);
             self.build_on(index);
             let segment = &mut self.segments[index];
+            prefixes.iter_mut().flatten().for_each(|prefix| prefix.note(parent, segment, is_last));
+            floor = floor.max(segment.floor);
             clock = clock.max(segment.clock + (parent - segment.lv) + 1);
             if is_last && segment.first_child == Lv::MAX {
                 segment.first_child = lv;
@@ -183,6 +220,7 @@ impl Graph {
             }
         }
         let (is_bare, leads) = (parents.is_empty() && count == 1, self.heads.len() == self.bare);
+        let floor = if leads { lv } else { floor.max(prefixes.iter().flatten().find_map(Prefix::len).unwrap_or(0)) };
         let (flags, parents) =
             if let [only] = *parents { (Segment::ONE_PARENT, only) } else { (0, self.store(parents)) };
         let flags = flags | (u8::from(is_bare) * Segment::BARE) | (u8::from(leads) * Segment::LEADS);
@@ -190,7 +228,19 @@ impl Graph {
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push_snug(Segment { lv, chain, seq, clock, parents, flags, batch, width, first_child: Lv::MAX });
+        self.segments.push_snug(Segment {
+            lv,
+            chain,
+            seq,
+            clock,
+            parents,
+            flags,
+            batch,
+            width,
+            first_child: Lv::MAX,
+            floor,
+        });
+        self.by_lv.note_length(self.segments.len());
         self.segments.len() as u32 - 1
     }
 
@@ -228,17 +278,7 @@ impl Graph {
 
     #[inline]
     pub fn segment_of(&self, lv: Lv) -> usize {
-        // A segment holds at least one operation, and just one where writers take turns, so counting back finds it
-        // at once or bounds the search.
-        let lowest = self.segments.len().saturating_sub((self.len - lv) as usize);
-        let between = (lv - self.segments[lowest].lv) as usize;
-        if between == 0 {
-            return lowest;
-        }
-        lowest
-            + last_where(&self.segments[lowest..self.segments.len().min(lowest + between + 1)], |segment| {
-                segment.lv <= lv
-            })
+        self.by_lv.find(&self.segments, |segment| segment.lv, lv)
     }
 
     #[inline]
@@ -302,7 +342,10 @@ impl Graph {
 
     /// `None`, perhaps after some visits, if that takes more than so many steps.
     pub fn beyond_within(&self, heads: &[Lv], mut steps: usize, mut visit: impl FnMut(Op, Range<Lv>)) -> Option<()> {
-        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads, &mut steps, visit) };
+        let before_only = || self.prefix_in(self.segment_parents(self.segment_of(heads[0])));
+        let Some(floor) = self.prefix_in(heads).or_else(|| (heads.len() == 1).then(before_only)?) else {
+            return self.difference(&self.heads, heads, &mut steps, visit);
+        };
         steps.checked_sub(self.segments.len() - self.segment_of(floor - 1) - 1)?;
         let mut reached = Walk::new(self.len);
         reached.add(heads.iter().filter(|&&lv| lv >= floor), true);
@@ -329,18 +372,13 @@ impl Graph {
     /// How many operations this replica held when its heads were those among `heads`, if they ever were. A client's
     /// base is nearly always such a version with its own last change added, and then no older change needs a look.
     pub fn prefix_in(&self, heads: &[Lv]) -> Option<Lv> {
-        let newest = heads.iter().copied().max()?;
-        let second = heads.iter().copied().filter(|&lv| lv < newest).max();
-        let was_head = |head: Lv, last: Lv| {
+        let mut prefixes = Prefix::among(heads);
+        for &head in heads {
             let index = self.segment_of(head);
-            head == last
-                || (head < last && head + 1 == self.segment_end(index) && self.segments[index].first_child > last)
-        };
-        let is_prefix = |&last: &Lv| {
-            let width = self.segments[self.segment_of(last)].width;
-            width < u16::MAX && heads.iter().filter(|&&head| was_head(head, last)).count() == usize::from(width)
-        };
-        [newest].into_iter().chain(second).find(is_prefix).map(|last| last + 1)
+            let is_last = head + 1 == self.segment_end(index);
+            prefixes.iter_mut().flatten().for_each(|prefix| prefix.note(head, &self.segments[index], is_last));
+        }
+        prefixes.iter().flatten().find_map(Prefix::len)
     }
 
     /// Visits in the same way what `outer` has and `inner` lacks, by walking both sets of ancestors until they meet.
@@ -406,12 +444,18 @@ impl Graph {
 
     /// Whether `change` is among `heads` or their ancestors. Walks no further back than it, in order or in Lamport time.
     pub fn reaches(&self, heads: &[Lv], change: Lv) -> bool {
-        let (mut walk, may_reach) = (Walk::new(heads.iter().max().map_or(0, |top| top + 1)), |lv: &&Lv| **lv >= change);
-        walk.add(heads.iter().filter(may_reach), true);
         let target = &self.segments[self.segment_of(change)];
         let time = target.clock + (change - target.lv);
         // Only a change without parents, whose time is zero, may have been bare.
-        let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.is(Segment::LEADS));
+        let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.floor > change);
+        let may_reach = |lv: &&Lv| **lv >= change;
+        if heads.iter().filter(may_reach).any(|&head| saw_all(&self.segments[self.segment_of(head)])) {
+            count_step();
+            spend(4);
+            return true;
+        }
+        let mut walk = Walk::new(heads.iter().max().map_or(0, |top| top + 1));
+        walk.add(heads.iter().filter(may_reach), true);
         let child_of = |segment: &Segment| Some(segment.first_child).filter(|&child| child != Lv::MAX);
         let segment = |lv| &self.segments[self.segment_of(lv)];
         let line = std::iter::successors(child_of(target), |&lv| child_of(segment(lv)));

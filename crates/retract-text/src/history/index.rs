@@ -1,7 +1,7 @@
 //! Appends operations, and keeps the tables that lead from what they name back to them.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 
 use smallvec::SmallVec;
 
@@ -28,7 +28,21 @@ fn paired_with(pairs: &BTreeSet<(Op, Op)>, op: Op) -> impl Iterator<Item = Op> {
     from.take_while(move |(first, _)| *first == op).map(|&(_, second)| second)
 }
 
+fn start_bit(name: &str) -> Option<u64> {
+    let &[a, b, c] = name.as_bytes().first_chunk()?;
+    Some(1 << (u32::from_le_bytes([a, b, c, 0]).wrapping_mul(0x9e37_79b9) >> 26))
+}
+
 impl History {
+    /// The attributes whose names start with `prefix`, in name order, each with its place in the log.
+    pub fn names_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, u32)> {
+        let may_be_any = start_bit(prefix).is_none_or(|bit| self.attribute_starts & bit != 0);
+        let from =
+            may_be_any.then(|| self.latest_attributes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)));
+        let all = from.into_iter().flatten().map(|(name, &(_, index))| (name.as_str(), index));
+        all.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
     /// Appends an operation to a chain, and returns it with its slots. Its change must already be in the graph.
     #[inline(always)]
     pub fn push(&mut self, chain: ChainIx, operation: &Operation) -> (Op, Slots) {
@@ -68,14 +82,22 @@ impl History {
                 self.choices.entry(self.targets[target as usize].run).or_default().push(op);
             }
             Effect::Target(_, target) => self.uses_mut(target).links.push(op),
-            Effect::Op(Link::Needs | Link::Unless, needed) => _ = self.needed.insert((needed, op)),
+            Effect::Op(Link::Needs | Link::Unless, needed) => {
+                let chain = &mut self.chains[needed.chain as usize];
+                chain.needed_before = chain.needed_before.max(needed.seq + 1);
+                self.needed.insert((needed, op));
+            }
             Effect::Op(Link::Vetoes, vetoed) => _ = self.vetoed.insert((vetoed, op)),
-            Effect::Op(Link::Release, released) => _ = self.released.insert((released, op)),
+            Effect::Op(Link::Release, released) => {
+                self.chains[released.chain as usize].note_released(released.seq);
+                self.released.insert((released, op));
+            }
             Effect::Settles(index) => {
                 self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
             }
             Effect::Attribute(index) => {
                 let (rank, name) = ((self.clock(op), self.run_of(op.chain).id), &self.attributes[index as usize].0);
+                self.attribute_starts |= start_bit(name).unwrap_or(0);
                 let winner = self.latest_attributes.entry(name.clone()).or_insert((rank, index));
                 if *winner != (rank, index) {
                     self.earlier_attributes.entry(name.clone()).or_default().push((*winner).min((rank, index)));
@@ -140,12 +162,17 @@ impl History {
     #[inline]
     pub fn needing(&self, Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
         let [from, to] = [start, end.max(start)].map(|seq| (Op { chain, seq }, Op { chain: 0, seq: 0 }));
-        (!self.needed.is_empty()).then(|| self.needed.range(from..to)).into_iter().flatten().map(|&(_, op)| op)
+        (start < self.chain(chain).needed_before)
+            .then(|| self.needed.range(from..to))
+            .into_iter()
+            .flatten()
+            .map(|&(_, op)| op)
     }
 
     /// The operations that release one, whatever their standing.
+    #[inline]
     pub fn releasing(&self, op: Op) -> impl Iterator<Item = Op> {
-        paired_with(&self.released, op)
+        self.chain(op.chain).is_ever_released(op.seq).then(|| paired_with(&self.released, op)).into_iter().flatten()
     }
 
     /// The same for those that veto it.

@@ -5,14 +5,15 @@ mod backlog;
 pub(crate) mod chain;
 mod chars;
 pub(crate) mod graph;
+mod guide;
 mod hashes;
 mod index;
-mod lanes;
 mod levels;
 mod naming;
 mod outlook;
 mod relations;
 pub(crate) mod strokes;
+mod tracks;
 mod walk;
 mod way;
 mod weights;
@@ -26,13 +27,13 @@ use smallvec::SmallVec;
 
 pub use backlog::Backlog;
 use chain::Chain;
-use graph::{Graph, Lvs, Segment, last_where};
+use graph::{Graph, Lvs, Segment};
 pub(crate) use hashes::Hashes;
 pub(crate) use index::TargetUses;
-pub(crate) use lanes::Lanes;
 pub(crate) use levels::Level;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
+pub(crate) use tracks::Tracks;
 pub(crate) use way::Way;
 
 use crate::change::{Opening, Role};
@@ -91,6 +92,8 @@ pub(crate) struct History {
     settlements: BTreeMap<String, SmallVec<[Op; 1]>>,
     /// The winning write of each attribute: its Lamport time and run, and its place in the log.
     pub latest_attributes: BTreeMap<String, AttributeEntry>,
+    /// A bit for how each of those names starts. Every change asks for a few kinds that most documents lack.
+    attribute_starts: u64,
     /// The other writes, in the same way and in no order.
     pub earlier_attributes: BTreeMap<String, Vec<AttributeEntry>>,
     /// Every attribute write, as a name and a value.
@@ -109,9 +112,12 @@ pub(crate) struct History {
     pub streams_looked: crate::streams::late::Looked,
     pub reconciling: crate::rules::Reconciling,
     pub crossings: crate::rules::Crossings,
+    pub shelves: crate::review::Shelves,
     pub edges: Option<std::sync::Arc<crate::Edges>>,
     /// Only on the copy that plans an edit with models.
     pub planned_models: crate::models::Ends,
+    /// During [`crate::Document::noting`].
+    pub planned_notes: Vec<crate::Note>,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// a file or parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, std::sync::Arc<[u8]>>,
@@ -249,8 +255,7 @@ impl History {
 
     #[inline]
     fn segment_index(&self, op: Op) -> usize {
-        let segments = &self.chain(op.chain).segments;
-        segments[last_where(segments, |&(seq, _)| seq <= op.seq)].1 as usize
+        self.chain(op.chain).segment_of(op.seq) as usize
     }
 
     /// The operations of the change that holds one.
@@ -258,6 +263,12 @@ impl History {
         let index = self.segment_index(op);
         let segment = &self.graph.segments[index];
         self.graph.change_in(index, segment.lv + (op.seq - segment.seq))
+    }
+
+    /// The same as numbers in its chain.
+    pub fn seqs_of_change(&self, op: Op) -> std::ops::Range<u32> {
+        let (change, lv) = (self.change_of(op), self.lv(op));
+        op.seq - (lv - change.start)..op.seq + (change.end - lv)
     }
 
     #[inline(always)]
@@ -294,7 +305,11 @@ impl History {
     #[inline]
     pub fn written(&self, ops: Ops) -> Slots {
         let chain = self.chain(ops.chain);
-        Slots { chain: ops.chain, start: chain.chars_before(ops.start), end: chain.chars_before(ops.end) }
+        let chars = match ops.end == ops.start.wrapping_add(1) && chain.numbers::<true>().contains(&ops.start) {
+            true => chain.chars_of(ops.start),
+            false => chain.chars_before(ops.start)..chain.chars_before(ops.end),
+        };
+        Slots { chain: ops.chain, start: chars.start, end: chars.end }
     }
 
     pub fn char(&self, slot: Slot) -> char {

@@ -2,9 +2,9 @@
 
 use ecow::EcoVec;
 
+use super::guide::Guide;
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
-use crate::finger::Finger;
 use crate::local::{Aside, ChainIx, Effect, Link, Op, Payload, Slot, Slots};
 use crate::snug::leave_room;
 
@@ -85,7 +85,9 @@ impl Stroke {
 pub(crate) struct Strokes {
     pub list: EcoVec<Stroke>,
     pub effects: EcoVec<Effect>,
-    pub finger: Finger,
+    /// To `list`.
+    pub by_seq: Guide,
+    pub by_char: Guide,
 }
 
 /// The numbers of an operation and of the first character that it may write.

@@ -67,6 +67,14 @@ impl History {
         self.cuts_within(heads, usize::MAX).expect("there is no limit")
     }
 
+    /// What an operation's writer had not seen, with its own change.
+    pub fn unseen_by(&self, op: Op) -> Cuts {
+        // Mostly it had seen all that this replica held, and then the later changes need no walk.
+        let parents = self.graph.parents(self.change_of(op).end - 1);
+        let seen = self.graph.prefix_in(&parents).filter(|&len| parents.iter().all(|&parent| parent < len));
+        seen.map_or_else(|| self.cuts(&parents), |len| self.cuts_since(len))
+    }
+
     /// `None` if that takes more than so many steps.
     pub fn cuts_within(&self, heads: &[Lv], steps: usize) -> Option<Cuts> {
         let mut cuts = Cuts::new();

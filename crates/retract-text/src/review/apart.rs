@@ -24,7 +24,7 @@ impl Survey<'_> {
         let (view, window, Traced { core, margin, .. }) = (self.scene.view, self.window(passage), passage);
         let counts = |op: Op| view.standing(op) == Standing::InEffect && self.is_later(passage, op);
         let run = |op: Op| view.history.chain(op.chain).run;
-        let edit = |op: Op| Op { seq: view.history.whole_edits(op.into()).start, ..op };
+        let edit = |op: Op| view.history.edit_of(op);
         let before_key = |key: Op| view.history.prev(key).map(edit);
         let with_deleters = |index: usize| {
             let cell = &window.cells[index];
@@ -102,7 +102,7 @@ impl Survey<'_> {
     /// Whether the edit after one is a key in some cells, so that its author only passed through their spelling.
     pub fn is_typed_on(&self, passage: &Traced, op: Op, cells: &Cells) -> bool {
         let (view, window) = (self.scene.view, self.window(passage));
-        let edit = |op: Op| Op { seq: view.history.whole_edits(op.into()).start, ..op };
+        let edit = |op: Op| view.history.edit_of(op);
         let is_next = |key: Op| view.history.prev(edit(key)).map(edit) == Some(edit(op));
         spend(passage.margin.len());
         let mut touched = passage.margin.clone().filter(|&index| {

@@ -1,4 +1,4 @@
-//! The brief's promise, read from slots and marks alone: a character shows just if its writer is in effect and no deletion
+//! A revert's promise, read from slots and marks alone: a character shows just if its writer is in effect and no deletion
 //! of it is. Any other is a *departure*, whichever claim or repair caused it. Those that no revert's report has, such as
 //! what a Ctrl-Z leaves, are listed here for `places`.
 

@@ -72,6 +72,12 @@ impl<'a> View<'a> {
         let mut ops: Vec<_> = ops.map(|op| (self.history.lv(op), op)).collect();
         ops.sort_unstable();
         ops.dedup();
-        ops.into_iter().map(|(lv, op)| (op, self.history.id(lv))).collect()
+        let name = |(lv, op)| {
+            let known = self.shelf().change_of(op);
+            let id = known.unwrap_or_else(|| self.history.id(lv));
+            self.shelf().keep_change(op, id);
+            (op, id)
+        };
+        ops.into_iter().map(name).collect()
     }
 }

@@ -21,6 +21,7 @@ const CONTEXT: u32 = 24;
 const MOST_WITNESSES: usize = 8;
 
 /// An entry of `check`, before it is named.
+#[derive(Clone)]
 pub(super) struct Mark {
     pub why: Why,
     pub at: Size,

@@ -17,6 +17,7 @@ use crate::rules::gaps::origins_after;
 use crate::{AuthorKind, Choice, Choices, Document, Error, Signature};
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
+#[derive(Clone)]
 pub(crate) struct Decision {
     pub operation: Operation<'static>,
     pub links: Vec<(Link, Target)>,
@@ -317,7 +318,13 @@ impl Survey<'_> {
         let mut targets = self.edits_by_target(&passage.edits).into_iter();
         let Some((edits, target)) = targets.next() else { return Vec::new() };
         let mut effects: Vec<Effect> = Vec::new();
+        let mut covers = Vec::<Vec<Effect>>::new();
         for cell in rewrite.hides.iter().chain(&rewrite.blanks).map(|&cell| &cells[cell]) {
+            if let Some(needs) = self.earlier_deleter(passage, cell).map(|op| Effect::Op(Link::Needs, op)) {
+                covers.extend(covers.last().is_none_or(|last| last[0] != needs).then(|| vec![needs]));
+                covers.last_mut().expect("it has just been added").push(Effect::Cover(cell.slot.into()));
+                continue;
+            }
             let is_own = cell.soft || self.touched(cell).is_some_and(|one| one.wrote);
             let joined = match effects.last_mut() {
                 Some(Effect::Cover(last)) if is_own => last.join(cell.slot.into()),
@@ -362,7 +369,7 @@ impl Survey<'_> {
             .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
             .chain(rewrite.firm.iter().map(firm))
             .chain(values)
-            .chain(bound.into_iter().map(Operation::with));
+            .chain(bound.into_iter().chain(covers).map(Operation::with));
         let ending = Decision::releasing(view, self.dormant(passage, Link::Spares), target);
         let mut decisions = operations.map(|operation| Decision { operation, links: links.clone() });
         let overruled = Decision::releasing(view, self.overruled_claims(passage, rewrite), target);

@@ -150,11 +150,8 @@ impl Scene<'_> {
         let (view, history) = (self.view, self.view.history);
         let Some(began) = self.began else { return Vec::new() };
         let until = self.deciders.iter().map(|&op| history.clock(op).saturating_add(HORIZON)).max().unwrap_or(u32::MAX);
-        let (change, mut ops) = (history.graph.change_of(history.lv(began)).end - 1, Vec::new());
-        // Mostly it had seen all that this replica held, and then the later changes need no walk.
-        let parents = history.graph.parents(change);
-        let seen = history.graph.prefix_in(&parents).filter(|&len| parents.iter().all(|&parent| parent < len));
-        for Op { chain, seq: start } in seen.map_or_else(|| history.cuts(&parents), |len| history.cuts_since(len)) {
+        let mut ops = Vec::new();
+        for Op { chain, seq: start } in history.unseen_by(began) {
             let (mut end, mut beyond) = (start, history.chain(chain).next_seq);
             while end < beyond && history.chain(chain).edits_text {
                 let middle = end + (beyond - end) / 2;

@@ -4,6 +4,7 @@
 //! has not made it theirs. Neither has one who passed through its spelling on the way to another, or who met a colleague's
 //! half-typed word, or whose keys raced a colleague's and went on.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use retract_prose::{VALUE_CONTEXT, is_letter, joins};
@@ -12,12 +13,13 @@ use rustc_hash::FxHashSet;
 use super::check::{Mark, ends_of_runs, has_sentence, witnesses};
 use super::lens::{Edits, Lens, Past, When};
 use super::meter::{affords, is_spent, spend};
-use super::typists::Typists;
+use super::repairs::written_at;
 use super::window::{Cell, Cells, MOST_CELLS, Reading, Window};
 use crate::Why;
 use crate::change::Role;
-use crate::checkout::{Fragment, MarkKind, OpSet, Standing};
-use crate::local::{Op, Slots};
+use crate::checkout::{Fragment, MarkKind, MarkList, OpSet, Standing, View, would_touch};
+use crate::local::{Op, Slot, Slots};
+use crate::rules::{deleted, key_before};
 
 /// A token is read with this much text around it, and again with a sentence's if that does not clear it.
 pub(super) const CONTEXT: u32 = 24;
@@ -28,6 +30,9 @@ const PARTING: u32 = 2;
 const MOST_BURSTS: usize = 16;
 /// Of the edits that forked runs made at a word, this many of the latest can end a burst.
 const MOST_NEWS: usize = 64;
+
+/// A row is followed back for so many operations, and so many characters.
+const MOST_KEYS: usize = 128;
 
 /// Of a long hidden text, only this many characters at each end can bear on a word beside it.
 const HIDDEN_ENDS: u32 = 2 * SENTENCE_CONTEXT;
@@ -74,9 +79,43 @@ fn is_sign_of_number(c: char) -> bool {
     !c.is_whitespace() && !matches!(c, '-' | '+' | '\u{2212}') && (joins(&[c], &['0']) || joins(&['0'], &[c]))
 }
 
+/// The edits that cover a slot which is otherwise as it was written, such as a space that they have turned soft.
+pub(super) fn lone_covers(view: View<'_>, slot: Slot, marks: MarkList) -> impl Iterator<Item = Op> {
+    let marking = move |kind| view.marks().of_kind(marks, slot.n, kind);
+    let is_plain = move || {
+        marking(MarkKind::Delete).next().is_none() && view.standing(view.history.writer(slot)) == Standing::InEffect
+    };
+    let acts = move |&op: &Op| view.history.chain(op.chain).edits_text && view.acts(MarkKind::Cover, op);
+    marking(MarkKind::Cover).take_while(move |_| is_plain()).filter(acts)
+}
+
+/// Whether two neighbours touch, and the typist of the newer was at work there already when the older came. They may have
+/// seen it by then, and gone on without reading it.
+pub(super) fn have_run_together(past: &Past, pair: [Slot; 2]) -> bool {
+    let (view, history) = (past.view, past.view.history);
+    let [left, right] = pair.map(|slot| history.chain(slot.chain).run);
+    if left == right || !would_touch(history.char(pair[0]), history.char(pair[1])) {
+        return false;
+    }
+    let mut writers = pair.map(|slot| history.writer(slot));
+    writers.sort_by(|a, b| history.by_age(a, b));
+    let [older, newer] = writers;
+    let earlier = std::iter::successors(Some(newer), |&op| history.prev(op).filter(|it| it.seq > 0));
+    let last_unaware = earlier.take(MOST_KEYS).take_while(|_| affords(1)).find(|&op| !past.saw(op, older));
+    let offset = |slot| view.offset_of(view.point_before(slot)).chars;
+    last_unaware.is_some_and(|op| {
+        past.note_reading((offset(pair[0]), offset(pair[0])), MOST_KEYS as u32 + 1);
+        let edit = history.edit_of(op);
+        let cut = || history.effects(edit).iter().find_map(deleted);
+        let place = Some(history.written(edit.into())).filter(|slots| !slots.is_empty()).or_else(cut);
+        place.is_some_and(|slots| offset(slots.first()).abs_diff(offset(pair[0])) as usize <= MOST_KEYS)
+    })
+}
+
 impl<'a> Trial<'a> {
     /// It leaves out each hidden fragment `from` some slot on. `None` if there is too much to read.
     pub fn new(past: &'a Past<'a>, text: Range<u32>, context: u32, from: impl Fn(&Fragment) -> u32) -> Option<Self> {
+        past.note_reading((text.start, text.end), context + 1);
         let around = text.start.saturating_sub(context)..(text.end + context).min(past.view.size().chars);
         let left_out = |fragment: &Fragment| {
             let (Slots { start, end, .. }, from) = (fragment.slots, from(fragment));
@@ -106,6 +145,13 @@ impl<'a> Trial<'a> {
             let mut all = Vec::from_iter(spaces.map(|cell| cell.writer).chain(edits.iter().copied()));
             all.sort_by(|a, b| view.history.by_age(a, b));
             by = self.racers(&all);
+        }
+        if by.is_empty() {
+            by = self.run_together(&with_blanks);
+        }
+        if by.is_empty() {
+            let hidden = window.cells[with_blanks.clone()].iter().filter(|cell| !cell.visible && !cell.soft);
+            by.extend(hidden.flat_map(|cell| lone_covers(view, cell.slot, cell.marks)));
         }
         if by.is_empty() {
             // A reviewer's choice counts only while it stands, so that its undo leaves no trace.
@@ -154,18 +200,25 @@ impl<'a> Trial<'a> {
 
     /// Those who wrote what shows of some cells, deleted the rest or moved it, oldest first.
     fn edits(&self, cells: &Cells) -> Vec<Op> {
+        let mut edits = self.edits_among(cells, |_| true);
+        edits.sort_unstable();
+        edits.dedup();
+        edits.sort_by(|a, b| self.past.view.history.by_age(a, b));
+        edits
+    }
+
+    /// Those of them that are `wanted`, in any order.
+    fn edits_among(&self, cells: &Cells, wanted: impl Fn(&Op) -> bool + Copy) -> Vec<Op> {
         let (view, mut edits) = (self.past.view, Vec::new());
         spend(cells.len());
         let acts = |&op: &Op| view.standing(op) == Standing::InEffect;
-        for cell in self.window.cells[cells.clone()].iter().filter(|cell| !cell.soft) {
+        for cell in self.window.unlike(cells).filter(|cell| !cell.soft) {
             let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
-            edits.extend(deleters.filter(acts).chain(cell.visible.then_some(cell.writer)));
+            edits
+                .extend(deleters.filter(wanted).filter(acts).chain(cell.visible.then_some(cell.writer).filter(wanted)));
         }
-        edits.extend(self.window.moves_in(cells).filter(acts));
+        edits.extend(self.window.moves_in(cells).filter(wanted).filter(acts));
         edits.retain(|&op| view.history.chain(op.chain).edits_text);
-        edits.sort_unstable();
-        edits.dedup();
-        edits.sort_by(|a, b| view.history.by_age(a, b));
         edits
     }
 
@@ -174,32 +227,45 @@ impl<'a> Trial<'a> {
         edits.windows(2).filter(|pair| !self.past.includes(pair[1], pair[0])).flatten().copied().collect()
     }
 
-    /// Each unbroken row of edits in some `context` that comes near its `cells`, with the latest edit first.
-    fn bursts(&self, cells: &Cells, context: &Cells) -> Vec<Vec<Op>> {
+    /// The writers of two neighbours among some cells that [`have_run_together`].
+    fn run_together(&self, cells: &Cells) -> Vec<Op> {
+        let shown = self.now.cells[self.now.chars_in(cells)].windows(2);
+        let pairs = shown.map(|pair| [pair[0], pair[1]].map(|cell| &self.window.cells[cell as usize]));
+        let raced = pairs.filter(|[left, right]| have_run_together(self.past, [left.slot, right.slot]));
+        raced.flatten().map(|cell| cell.writer).collect()
+    }
+
+    /// Each unbroken row of edits in some `context` that comes near its `cells`, with the latest edit first. They are those
+    /// that `wrote` some of what shows there, or else the others.
+    fn bursts(&self, cells: &Cells, context: &Cells, wrote: bool) -> Vec<Vec<Op>> {
         let (view, history) = (self.past.view, self.past.view.history);
-        let edit = |op: Op| Op { seq: history.whole_edits(op.into()).start, ..op };
+        let edit = |op: Op| history.edit_of(op);
+        let shown = || self.window.cells[cells.clone()].iter().filter(|cell| cell.visible && !cell.soft);
+        let writers: FxHashSet<Op> = shown().map(|cell| edit(cell.writer)).collect();
+        let mut runs = Vec::from_iter(writers.iter().map(|op| history.chain(op.chain).run));
+        runs.dedup();
         // Letters that a claim holds against a Ctrl-Z are a word only if that is all which was typed.
         let is_withdrawn = |op: Op| view.standing(op) == Standing::Withdrawn;
         let is_held = self.window.cells[cells.clone()].iter().any(|cell| cell.visible && is_withdrawn(cell.writer));
         let counts = |&op: &Op| is_held || !is_withdrawn(op);
+        let may_be = |op: &Op| !wrote || runs.contains(&history.chain(op.chain).run);
         let edits_at = |cells: &Cells| {
-            let writers = self.window.cells[cells.clone()].iter().filter(|cell| !cell.soft).map(|cell| cell.writer);
-            self.edits(cells).into_iter().chain(writers.filter(counts)).map(edit).collect::<FxHashSet<Op>>()
+            let writers = self.window.unlike(cells).filter(|cell| !cell.soft).map(|cell| cell.writer);
+            let all = self.edits_among(cells, may_be).into_iter().chain(writers.filter(may_be).filter(counts));
+            all.map(edit).collect::<FxHashSet<Op>>()
         };
         let close = self.window.around(cells, PARTING, context);
-        let (mut edits, near, mut news) = (edits_at(context), edits_at(&close), self.news(&close));
+        let (mut edits, near) = (edits_at(context), LazyCell::new(|| edits_at(&close)));
         // A paste brings a cut word back without writing it, unless the word spans an end of what was moved.
         let spanned: Vec<Op> = self.window.moves_in(cells).collect();
         self.window.moves_in(context).filter(|op| !spanned.contains(op)).for_each(|op| _ = edits.remove(&edit(op)));
         // A deletion of what still shows has been overruled. It ends a burst that wrote that, and is part of any other.
-        let shown = || self.window.cells[cells.clone()].iter().filter(|cell| cell.visible && !cell.soft);
         let overruled = shown().flat_map(|cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete));
         let overruled: FxHashSet<Op> = overruled.filter(|op| history.chain(op.chain).edits_text).map(edit).collect();
         edits.retain(|op| !overruled.contains(op));
-        news.extend(&overruled);
+        let news = LazyCell::new(|| Vec::from_iter(self.news(&close).into_iter().chain(overruled.iter().copied())));
         let interrupted: FxHashSet<Op> =
-            overruled.into_iter().filter(counts).filter_map(|op| history.prev(op).map(edit)).collect();
-        let writers: FxHashSet<Op> = shown().map(|cell| edit(cell.writer)).collect();
+            overruled.iter().copied().filter(counts).filter_map(|op| history.prev(op).map(edit)).collect();
         edits.extend(&writers);
 
         let has_news = |op: Op, before: Op| {
@@ -210,19 +276,18 @@ impl<'a> Trial<'a> {
         let followed: FxHashSet<Op> = edits.iter().filter_map(before).collect();
         let burst = |&last: &Op| {
             let keys: Vec<Op> = std::iter::successors(Some(last), before).collect();
-            let wrote = keys.iter().any(|key| writers.contains(key));
-            let could_have = wrote || (keys.iter().any(|key| near.contains(key)) && !interrupted.contains(&last));
-            could_have.then_some((wrote, keys))
+            let is_near = || keys.iter().any(|key| near.contains(key)) && !interrupted.contains(&last);
+            (keys.iter().any(|key| writers.contains(key)) == wrote && (wrote || is_near())).then_some(keys)
         };
         let mut bursts: Vec<_> = edits.difference(&followed).filter_map(burst).collect();
-        bursts.sort_by(|a, b| b.0.cmp(&a.0).then_with(|| history.by_age(&b.1[0], &a.1[0])));
-        bursts.into_iter().take(MOST_BURSTS).map(|(_, keys)| keys).collect()
+        bursts.sort_by(|a, b| history.by_age(&b[0], &a[0]));
+        bursts
     }
 
     /// The work at some cells, and the reverts and undos of it. A burst ends where its author sees someone else's.
     fn news(&self, cells: &Cells) -> Vec<Op> {
         let (view, history) = (self.past.view, self.past.view.history);
-        let ops = self.window.cells[cells.clone()].iter().flat_map(|cell| cell.ops(view));
+        let ops = self.window.unlike(cells).flat_map(|cell| cell.ops(view));
         let mut ops: Vec<Op> = ops.filter(|op| history.chain(op.chain).edits_text).collect();
         let runs = ends_of_runs(self.past, ops.iter().copied());
         // Where a run has forked, its first and last edit do not tell when the others were seen.
@@ -255,33 +320,59 @@ impl<'a> Trial<'a> {
             let when = if after { When::After } else { When::Before }(Edits::from_elem(edit, 1));
             self.is_in(unit, &self.window.read_as_arranged(&context, &Lens::new(self.past, when)), after)
         };
-        let bursts = if affords(8 * context.len()) { self.bursts(&own, &context) } else { Vec::new() };
-        let close = std::cell::LazyCell::new(|| self.edits(&self.window.around(&own, PARTING, &context)));
-        // An edit that arrives between two keys need not be news, and may still be what formed the word.
-        let has_arrived = |keys: &[Op]| {
-            let (last, first) = (keys[0], keys[keys.len() - 1]);
-            let run = |op: Op| self.past.view.history.chain(op.chain).run;
-            let is_new = |&op: &Op| run(op) != run(last) && self.past.saw(last, op) && !self.past.saw(first, op);
-            first != last
-                && close.iter().any(is_new)
-                && stands(keys[keys[1..].partition_point(|&key| stands(key, true))], false)
+        let kinds = [true, false].into_iter().take_while(|_| affords(4 * context.len()));
+        let bursts = kinds.flat_map(|wrote| self.bursts(&own, &context, wrote)).take(MOST_BURSTS);
+        let is_meant = LazyCell::new(|| self.is_meant(unit));
+        let is_plain = |keys: &[Op]| {
+            !self.meets_a_row(keys, &self.window.around(&own, VALUE_CONTEXT as u32, &context))
+                && self.run_together(&own).is_empty()
         };
-        let typists = Typists::new(self.past, &self.window, &own, &context);
-        let outlasts_others = |last: Op| {
-            let keys = typists.finishing(last);
-            keys.len() == 1 || {
-                let lens = Lens::new(self.past, When::After(keys));
-                self.is_in(unit, &self.window.read_as_arranged(&context, &lens), true)
-            }
+        let wrote = |keys: Vec<Op>| {
+            stands(keys[0], true) && !stands(keys[keys.len() - 1], false) && (is_plain(&keys) || *is_meant)
         };
-        let wrote = |keys: &Vec<Op>| {
-            stands(keys[0], true)
-                && !stands(keys[keys.len() - 1], false)
-                && !has_arrived(keys)
-                && !typists.runs_into(keys[0], || close.clone())
-                && outlasts_others(keys[0])
+        bursts.take_while(|_| !is_spent()).any(wrote)
+    }
+
+    /// Whether a burst began in the middle of its row, or other keys among some cells came during it or went on with a row
+    /// that was under way. Then its writer's page had unfinished work on it.
+    fn meets_a_row(&self, burst: &[Op], cells: &Cells) -> bool {
+        let (Self { past, window, .. }, view, history) = (self, self.past.view, self.past.view.history);
+        let (first, last, run) = (burst[burst.len() - 1], burst[0], |op: Op| history.chain(op.chain).run);
+        if history.run_of(last.chain).opening.role == Role::Import {
+            return false;
+        }
+        let near = window.cells[cells.clone()].iter().filter(|cell| !cell.soft);
+        let marking = |cell: &Cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+        let mut edits = Vec::from_iter(near.flat_map(|cell| marking(cell).chain([cell.writer])));
+        edits.dedup();
+        spend(edits.len());
+        let is_unseen = |&op: &Op| {
+            history.chain(op.chain).edits_text && !past.includes(if run(op) == run(last) { last } else { first }, op)
         };
-        bursts.iter().take_while(|_| !is_spent()).any(wrote)
+        let goes_on = |op: Op| {
+            let (before, written) = (history.prev(history.edit_of(op)), history.written(op.into()));
+            before.is_some_and(|it| it.seq > 0 && past.includes(last, it))
+                && (written.len() <= 1 || history.row_before(written.first()).is_some())
+        };
+        edits.into_iter().filter(is_unseen).any(|op| !past.saw(op, last) || goes_on(op))
+            || key_before(view, first).is_some()
+    }
+
+    /// Whether someone's row of keys would have left it, had nobody else worked meanwhile.
+    fn is_meant(&self, unit: &Unit) -> bool {
+        let (Self { past, window, now, .. }, history) = (self, self.past.view.history);
+        let chars = match unit {
+            Unit::Value(chars) => chars.clone(),
+            Unit::Seam(token, at) => at.saturating_sub(1).max(token.start)..token.end.min(at + 1),
+        };
+        let slots = Vec::from_iter(now.cells[chars.clone()].iter().map(|&cell| window.cells[cell as usize].slot));
+        let Some(written) = written_at(past, slots[0], slots[slots.len() - 1]) else { return false };
+        let is_loose = |at: usize| now.chars[at] == '-' || is_sign_of_number(now.chars[at]);
+        match (unit, &slots[..]) {
+            (Unit::Value(_), _) => written.has_word(history, &slots),
+            (Unit::Seam(_, at), &[left, right]) if now.touches_at(*at) => written.has_pair([left, right]),
+            _ => chars.zip(&slots).all(|(at, &slot)| !is_loose(at) || written.has_word(history, &[slot])),
+        }
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may
@@ -317,6 +408,11 @@ impl<'a> Trial<'a> {
                     && joins(&[history.char(left)], &[history.char(slot)])
             })
         };
+        let left_of = |at: usize| {
+            let slot = self.window.cells[then.cells[at] as usize].slot;
+            history.chain(slot.chain).origins(slot.chain, slot.n).left
+        };
+        let is_digit = |slot| history.char(slot).is_numeric();
         let starts_at_edge = is_edge(word.start.wrapping_sub(1));
         // A number beyond the edge may have had it as its scale word, or as more digits.
         let may_end_number = || {
@@ -326,7 +422,7 @@ impl<'a> Trial<'a> {
         if self.context == CONTEXT {
             starts_at_edge || is_edge(word.end) || may_end_number()
         } else {
-            starts_at_edge && is_typed_on()
+            (starts_at_edge && is_typed_on()) || (may_end_number() && left_of(word.start - 1).is_some_and(is_digit))
         }
     }
 

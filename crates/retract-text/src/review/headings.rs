@@ -12,7 +12,7 @@ use super::meter::affords;
 use super::scene::{STRETCH_STEPS, Scene, Touched};
 use super::window::size_at;
 use crate::Why;
-use crate::checkout::{Form, OpSet, Standing};
+use crate::checkout::{Form, Marker, Move, OpSet, Standing};
 use crate::local::{Op, Slot};
 use crate::ranks::Ranks;
 use crate::rules::moves_lines;
@@ -36,7 +36,11 @@ impl Scene<'_> {
             let mut followers = 0..MOST_FOLLOWERS;
             for (index, placer, line) in placed {
                 let is_inside = line.start < range.end;
-                if !is_inside && (placer.is_none() || followers.next().is_none()) {
+                // A heading that returns takes over the older lines below it too, and what was added after those.
+                let rank_at = |offset| ranks.first_from(view.slot_at(offset).1);
+                let heading = || (!range.is_empty()).then(|| rank_at(range.start)).filter(|&it| it <= Rank::Title);
+                let is_below = || heading().is_some_and(|heading| heading < rank_at(line.start));
+                if !is_inside && ((placer.is_none() && !is_below()) || followers.next().is_none()) {
                     break;
                 }
                 let change_end = |op| graph.op(graph.change_of(view.history.lv(op)).end - 1);
@@ -55,7 +59,32 @@ impl Scene<'_> {
                 }
             }
         }
+        marks.extend(has_later_work.then(|| self.taken_from_later_moves()).into_iter().flatten());
         marks
+    }
+
+    /// The lines that one of the moves has taken out of a later move, which had them with other line ends and is now empty.
+    fn taken_from_later_moves(&self) -> impl Iterator<Item = Mark> {
+        let view = self.view;
+        self.line_moves().filter_map(move |one| {
+            let ((at, len), hole) = view.ends_of(&one);
+            let beyond = |forward| {
+                let ends =
+                    view.chars_from(hole.chars, forward).take(MOST_FOLLOWERS).position(|c| !is_line_end(c))? as u32;
+                Some(view.slot_at(if forward { hole.chars + ends } else { hole.chars - ends - 1 }).0)
+            };
+            let is_empty = |it: &Marker| it.bounds.is_some_and(|it| it.opens && it.applies && it.other.is_some());
+            let empty = view.markers_between(beyond(false), beyond(true)).into_iter().filter(is_empty);
+            let later = empty.map(|it| view.history.writer(it.slot)).find(|op| self.is_later(op.chain))?;
+            let line = self.lines_from(at.chars).next().filter(|line| line.start < (at + len).chars)?;
+            let [start, end] = [line.start, line.end].map(|offset| size_at(view, offset));
+            Some(Mark::new(Why::Beside, (start, end - start), vec![later]))
+        })
+    }
+
+    fn line_moves(&self) -> impl Iterator<Item = Move> {
+        let moves = self.scope.edits.ops.iter().flat_map(|&ops| self.view.moves_of(ops));
+        moves.filter(|one| one.parts.first().is_some_and(|part| moves_lines(self.view, part.0)))
     }
 
     fn is_later(&self, chain: u32) -> bool {
@@ -73,10 +102,9 @@ impl Scene<'_> {
             let edit = edits.and_then(|edits| edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start }));
             all.extend(edit.map(|edit| (row[0].at.chars..row[row.len() - 1].end(), edit)));
         }
-        let moves = self.scope.edits.ops.iter().flat_map(|&ops| view.moves_of(ops));
-        for one in moves.filter(|one| one.parts.first().is_some_and(|part| moves_lines(view, part.0))) {
+        for one in self.line_moves() {
             let ((at, len), other_end) = view.ends_of(&one);
-            let edit = Op { seq: view.history.whole_edits(one.op.into()).start, ..one.op };
+            let edit = view.history.edit_of(one.op);
             all.extend([(at.chars..(at + len).chars, edit), (other_end.chars..other_end.chars, edit)]);
         }
         all

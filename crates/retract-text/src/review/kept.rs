@@ -2,19 +2,23 @@
 
 use std::ops::Range;
 
+use retract_prose::is_letter;
+
 use super::blame::Blame;
 use super::choices::{chosen_edits, overlaps};
 use super::lens::Edits;
 use super::meter::{affords, is_spent, spend};
 use super::scene::{STRETCH_STEPS, Scene, Touched};
 use super::survey::{Survey, Traced};
+use super::whole_words::LONGEST_WORD;
 use super::window::{Cell, Cells, Window};
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
-use crate::local::{Aside, Op, Slots};
+use crate::local::{Aside, Op, Slot, Slots};
 use crate::rules::deleted;
 use crate::{KeptKind, Size};
 
 /// A kept place, before it is named.
+#[derive(Clone)]
 pub(super) struct Entry {
     pub kind: KeptKind,
     pub slots: Vec<Slots>,
@@ -23,6 +27,13 @@ pub(super) struct Entry {
     pub by: Vec<Op>,
     /// The touched stretch that it starts with, or lies against.
     pub part: usize,
+}
+
+impl Entry {
+    /// The slots that show, or stay away, against the plain inverse.
+    pub fn departing(&self) -> impl Iterator<Item = Slots> {
+        self.slots.iter().copied().filter(|_| matches!(self.kind, KeptKind::NotRestored | KeptKind::NotRemoved))
+    }
 }
 
 impl Scene<'_> {
@@ -85,9 +96,33 @@ impl Scene<'_> {
                 add(departure, one.stretch.slots, one.at, one.len);
             }
         }
+        for entry in entries.iter_mut().filter(|it| self.taken && it.kind == KeptKind::AlreadyRemoved) {
+            self.retyped(entry).into_iter().for_each(|retyped| *entry = retyped);
+        }
         entries.extend(self.lost_corrections(&mut blame));
         entries.sort_by_key(|entry| entry.at);
         entries
+    }
+
+    /// The same letters, where whoever erased those of an entry has typed them again inside their word. That is no change, so
+    /// the edits' letters are still there.
+    fn retyped(&self, entry: &Entry) -> Option<Entry> {
+        let (view, history, at) = (self.view, self.view.history, entry.at.chars);
+        let erased = entry.slots.iter().flat_map(|slots| slots.each()).map(|slot| history.char(slot));
+        let erased = Vec::from_iter(erased.take(LONGEST_WORD + 1));
+        (erased.len() <= LONGEST_WORD && erased.iter().all(|&c| is_letter(c))).then_some(())?;
+        let [before, after] = [false, true].map(|forward| {
+            view.chars_from(at, forward).take(LONGEST_WORD).take_while(|&c| is_letter(c)).count() as u32
+        });
+        (before + after > erased.len() as u32 && affords((before + after) as usize)).then_some(())?;
+        let word = Vec::from_iter((at - before..at + after).map(|offset| view.slot_at(offset).0));
+        let is_new = |slot: &Slot| entry.by.iter().any(|&by| self.past.includes(history.writer(*slot), by));
+        let is_same = |slots: &&[Slot]| slots.iter().zip(&erased).all(|(it, &c)| history.char(*it) == c && is_new(it));
+        let slots = word.windows(erased.len()).find(is_same).filter(|_| !word.iter().all(is_new))?;
+        let (at, end) = (view.point_before(slots[0]), view.point_after(slots[slots.len() - 1]));
+        let [at, end] = [at, end].map(|point| view.offset_of(point));
+        let (slots, by) = (slots.iter().map(|&slot| slot.into()).collect(), entry.by.clone());
+        Some(Entry { kind: KeptKind::NotRemoved, slots, at, len: end - at, by, part: entry.part })
     }
 
     /// Others' words that a choice had deleted, and that have not come back at its end, since someone had worked in their

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::check::Mark;
 use super::choices::overlaps;
-use super::formed::{CONTEXT, SENTENCE_CONTEXT, Trial};
+use super::formed::{CONTEXT, SENTENCE_CONTEXT, Trial, have_run_together, lone_covers};
 use super::lens::Past;
 use super::meter::{affords, spend};
 use super::scene::{Scene, Scope, Touched};
@@ -104,6 +104,12 @@ impl View<'_> {
     fn racing_runs(self) -> FxHashSet<RunId> {
         let mut racing = vec![false; self.history.chains.len()];
         self.history.graph.racing_chains().for_each(|chain| racing[chain as usize] = true);
+        // Typists can also take turns, with each key seen before the next.
+        for (chain, races) in (0..).zip(&mut racing) {
+            let Range { start, end } = self.history.chain(chain).numbers::<true>();
+            let lv = |seq| self.history.lv(Op { chain, seq });
+            *races |= start + 2 < end && lv(end - 1) - lv(start + 1) > end - start - 2;
+        }
         (0..).zip(racing).filter(|(_, races)| *races).map(|(chain, _)| self.history.chain(chain).name).collect()
     }
 
@@ -124,7 +130,7 @@ struct Token {
 /// Goes by whole fragments, which replicas cut differently. So it turns away only what a [`Trial`] would.
 pub(super) struct Sieve<'a> {
     past: Past<'a>,
-    /// Of two concurrent edits, one is in these runs. `None` stands for all.
+    /// Of two concurrent or alternating edits, one is in these runs. `None` stands for all.
     racing: Option<&'a FxHashSet<RunId>>,
     /// Words can form at these operations with no race.
     stirred: OpSet,
@@ -204,7 +210,9 @@ impl<'a> Sieve<'a> {
         let is_soft = |part: &Fragment| part.visible() && part.form() != Form::Text;
         let is_suspect = token.parts.len() > 1
             && token.start < end
-            && (token.parts.iter().any(|part| is_soft(part) || self.is_stirred(part)) || self.may_be_raced(token))
+            && (token.parts.iter().any(|part| is_soft(part) || self.is_stirred(part))
+                || self.may_be_raced(token)
+                || self.may_be_pushed_together(token))
             && !self.is_as_written(token);
         let (text, nothing) = (token.start..end, |fragment: &Fragment| fragment.slots.end);
         let formed = |trial: Option<Trial>| trial.map_or_else(Vec::new, |it| it.formed(&self.stirred));
@@ -286,6 +294,17 @@ impl<'a> Sieve<'a> {
                 .chain([part.slots.chain])
                 .any(is_reviewers)
             || self.marking(part, |kind| kind != MarkKind::Excuse).any(meets)
+    }
+
+    /// Whether a token may have formed with no race and no revert in it.
+    fn may_be_pushed_together(&self, token: &Token) -> bool {
+        let shown = token.parts.iter().filter(|part| part.visible()).map(|part| part.slots);
+        let mut hidden = token.parts.iter().filter(|part| !part.visible() && part.form() == Form::Text);
+        shown
+            .clone()
+            .zip(shown.skip(1))
+            .any(|(left, right)| have_run_together(&self.past, [left.last(), right.first()]))
+            || hidden.any(|part| lone_covers(self.past.view, part.slots.first(), part.marks()).next().is_some())
     }
 
     fn may_be_raced(&self, token: &Token) -> bool {

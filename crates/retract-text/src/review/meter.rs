@@ -23,7 +23,8 @@ pub enum Patience {
 
 impl Patience {
     /// A few milliseconds.
-    pub const BRIEF: Self = Self::Steps(400_000);
+    pub const BRIEF: Self = Self::Steps(Self::BRIEF_STEPS);
+    pub(crate) const BRIEF_STEPS: u64 = 400_000;
 
     /// Runs a look at passages, reports, previews or places. `None` if it was given up. It may write only to a copy.
     pub fn review<T>(self, look: impl FnOnce() -> T) -> Option<T> {

@@ -6,6 +6,8 @@
 //! 1. A [`scene::Scene`] finds the stretches that the edits wrote or deleted, and which lines others have come near.
 //! 2. A [`survey::Survey`] reads those lines character by character, hidden text included, and traces their passages.
 //! 3. The marks compare how such a [`window::Window`] reads through several [`lens::Lens`]es.
+//!
+//! What those find is kept on a [`shelf`] until someone comes near.
 
 mod apart;
 mod audit;
@@ -17,6 +19,7 @@ mod cues;
 mod distance;
 mod doubled;
 mod formed;
+mod ground;
 mod headings;
 mod idle_keys;
 mod kept;
@@ -31,6 +34,7 @@ mod passages;
 mod pasted;
 mod places;
 mod previewed;
+mod recalled;
 mod redline;
 mod rehearsal;
 mod repairs;
@@ -40,11 +44,11 @@ mod restores;
 mod returning;
 mod rewrite;
 mod scene;
+mod shelf;
 mod sparing;
 mod spots;
 mod survey;
 mod ties;
-mod typists;
 mod unauthorized;
 mod whole_words;
 mod window;
@@ -57,3 +61,4 @@ pub use places::{Plan, Refusal};
 pub(crate) use choices::Decision;
 pub(crate) use lens::Past;
 pub(crate) use scene::without;
+pub(crate) use shelf::Shelves;

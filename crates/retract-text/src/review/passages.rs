@@ -31,6 +31,8 @@ pub(super) struct Group {
     pub parts: Range<usize>,
     /// Normalized.
     pub edits: SmallVec<[Ops; 1]>,
+    /// The edit that it is read from, if those before came to nothing.
+    pub start: Option<Op>,
 }
 
 /// The number of the clause that a text starts, if it does so. That of a plain heading is empty.
@@ -39,12 +41,32 @@ fn clause_start(text: impl Iterator<Item = char>) -> Option<Vec<char>> {
     clause_number(&line).map(|number| line[number].to_vec()).or((line.first() == Some(&'#')).then(Vec::new))
 }
 
+/// The first edit of some stretches that counts, if it follows others that only erased their own letters again. Whatever
+/// colleagues did between the two is older than the passage.
+fn after_slips(touched: &[Touched], edits: &[SmallVec<[Ops; 2]>]) -> Option<Op> {
+    let chain = edits.first()?.first()?.chain;
+    let is_idle = |one: &Touched| one.wrote && one.deleted && !one.stretch.visible;
+    (touched.iter().any(is_idle) && edits.iter().flatten().all(|ops| ops.chain == chain)).then_some(())?;
+    let span = |(one, edits): (_, &SmallVec<[Ops; 2]>)| {
+        Some((edits.iter().map(|ops| ops.start).min()?, edits.iter().map(|ops| ops.end).max()?, is_idle(one)))
+    };
+    let mut spans = Vec::from_iter(touched.iter().zip(edits).filter_map(span));
+    spans.sort_unstable();
+    let (mut seq, mut end) = (0, 0);
+    for (start, own_end, is_idle) in spans {
+        (seq, end) = (if end <= start { start } else { seq }, end.max(own_end));
+        if !is_idle {
+            return Some(Op { chain, seq });
+        }
+    }
+    None
+}
+
 impl Scene<'_> {
     /// The passages, and for each touched stretch whether only others' later text parts it from the one before.
     /// `is_long` says that a stretch for each line could take too much room.
     pub fn group(&mut self, is_long: bool) -> (Vec<Group>, Vec<bool>) {
-        let hopped = self.take_hopped_keys();
-        self.cut_at_line_ends(is_long);
+        let hopped = self.trim(is_long);
         let (history, touched) = (self.view.history, &self.touched);
         let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
         let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| whole(one).collect()).collect();
@@ -70,11 +92,20 @@ impl Scene<'_> {
                 }
             }
             let ops = Ops::normalize(edits[first..=index].iter().flatten().copied());
-            groups.push(Group { parts: first..index + 1, edits: ops });
+            let start = after_slips(&touched[first..=index], &edits[first..=index]);
+            groups.push(Group { parts: first..index + 1, edits: ops, start });
             (first, has_words) = (index + 1, false);
         }
         self.add_idle_keys(&mut groups, &hopped);
         (groups, joined)
+    }
+
+    /// Makes the stretches fit for passages. Returns as [`Self::take_hopped_keys`].
+    pub(super) fn trim(&mut self, is_long: bool) -> Vec<(Op, Ops)> {
+        let hopped = self.take_hopped_keys();
+        self.cut_at_line_ends(is_long);
+        self.trimmed = Some(is_long);
+        hopped
     }
 
     /// Whether the edits did the same to a stretch as to one directly after it.

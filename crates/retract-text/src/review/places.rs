@@ -10,6 +10,7 @@ use super::kept::Entry;
 use super::lens::{Past, Supposal};
 use super::merged::{Sieve, WordSearch};
 use super::meter::{is_spent, spend};
+use super::recalled::Source;
 use super::report::{Findings, Named};
 use super::rewrite::Rewrite;
 use super::survey::{Sides, Traced};
@@ -95,9 +96,10 @@ impl Document {
                 > HEAVY.into()
     }
 
-    /// The same for the passages of a run, or the report of a revert.
+    /// Whether the passages of a run, or the report of a revert, are likely to cost more than a copy of the document.
     pub fn is_heavy(&self, run: RunId) -> bool {
-        self.history.find_run(run).is_ok_and(|run| self.view().weight(run) > HEAVY.into())
+        const STEPS_PER_WEIGHT: u64 = 12;
+        self.history.find_run(run).is_ok_and(|run| STEPS_PER_WEIGHT * self.view().weight(run) > self.steps_of_a_copy())
     }
 
     /// Works out how to settle a place, or with `whole_spot` all that are decided with it.
@@ -115,7 +117,7 @@ impl Document {
             is_open
         });
         match (found, settler) {
-            (Some(findings), _) => findings.plan(&mut plan, whole_spot, &earlier)?,
+            (Some(findings), _) => findings.surveyed().plan(&mut plan, whole_spot, &earlier)?,
             (None, Some(_)) if action == Action::Leave => {
                 plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
             }
@@ -282,8 +284,18 @@ impl Findings<'_> {
         self.kept.retain(|Named { mark, .. }| {
             mark.by.iter().any(saw_revert) || (mark.kind == KeptKind::NotRestored && mark.slots.iter().any(is_covered))
         });
+        self.told = Vec::from_iter(self.kept.iter().flat_map(|it| it.mark.departing()));
         self.check.clear();
         self
+    }
+
+    /// For one of [`View::marking`].
+    fn surveyed(self) -> Self {
+        match self.source {
+            Source::Survey(_) => self,
+            Source::Shelf(_) if self.survey.scene.taken => self.afresh(),
+            Source::Shelf(_) => self.afresh().left_by_undo(),
+        }
     }
 
     /// Each mark's name, and who has settled it.

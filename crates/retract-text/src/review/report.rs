@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 
+use retract_prose::is_letter;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::check::Mark;
@@ -10,13 +11,15 @@ use super::kept::Entry;
 use super::lens::Past;
 use super::merged::Sieve;
 use super::meter::{affords, is_spent};
+use super::recalled::{Nearby, Source};
 use super::scene::{Scene, Zone};
 use super::survey::Survey;
+use super::whole_words::LONGEST_WORD;
 use super::window::size_at;
 use crate::anchor::short_digest;
-use crate::checkout::{OpSet, Standing, View};
-use crate::local::{Link, Op, Ops, RunIx, Slots, Target};
-use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, RunId, Side, Why};
+use crate::checkout::{MarkKind, OpSet, Standing, View};
+use crate::local::{Link, Op, Ops, RunIx, Slot, Slots, Target};
+use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, RunId, Side, Size, Why};
 
 /// Followed by a run and a character's number, it names the attribute by which the first release settled a place.
 const SETTLED: &str = "settled/";
@@ -27,6 +30,7 @@ pub(super) const LONGEST_QUOTE: u32 = 600;
 const NAME_STEPS: usize = 200;
 
 /// A mark with its name, and who has settled it.
+#[derive(Clone)]
 pub(super) struct Named<T> {
     pub id: String,
     pub settled_by: Option<String>,
@@ -40,7 +44,8 @@ pub(super) struct Findings<'v> {
     pub kept: Vec<Named<Entry>>,
     pub check: Vec<Named<Mark>>,
     /// What its report lists as staying or staying away, whatever of that `places` leaves out.
-    told: Vec<Slots>,
+    pub told: Vec<Slots>,
+    pub source: Source,
 }
 
 /// Places and marks that belong to no revert.
@@ -66,7 +71,7 @@ impl<'v> View<'v> {
         let find = |(targets, standing): (Vec<u32>, _)| {
             let named = targets.iter().map(|&target| history.targets[target as usize].clone()).collect();
             let mut scene = Scene::new(self, named, Some(standing));
-            scene.past = past.clone();
+            scene.past = past.for_other_edits();
             for &own in &targets {
                 let is_odd = |&target: &u32| self.level(target) % 2 == 1;
                 let others = history.run(history.targets[own as usize].run).targets.iter().copied();
@@ -84,8 +89,10 @@ impl<'v> View<'v> {
     }
 
     /// The report on some targets that are only supposed to be taken back.
-    pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
-        let findings = Findings::new(Scene::new(self, targets.to_vec(), Some(Standing::Reverted)), None);
+    /// It is kept for their revert if that supposal `is_alone`.
+    pub(crate) fn supposed_report(self, targets: &[Target], is_alone: bool) -> Report {
+        let scene = Scene::new(self, targets.to_vec(), Some(Standing::Reverted));
+        let findings = if is_alone { Findings::new(scene, None) } else { Findings::surveying(scene, None, false) };
         self.report([findings], |_| Loose::default(), |_| true)
     }
 
@@ -145,8 +152,10 @@ impl<'v> View<'v> {
         for Named { id, settled_by, mark } in kept {
             let mut text = String::new();
             mark.slots.iter().for_each(|&slots| self.history.spell(slots, &mut text));
-            report.kept.push(Kept { id, kind: mark.kind, text, at: mark.at, by: by(&mark.by), settled_by });
+            let at = self.stem_of(&mark).unwrap_or(mark.at);
+            report.kept.push(Kept { id, kind: mark.kind, text, at, by: by(&mark.by), settled_by });
         }
+        report.kept.sort_by_key(|it| it.at);
         for Named { id, settled_by, mark } in check {
             let (text, Mark { why, at, len, .. }, by) = (self.quote(&mark), &mark, by(&mark.by));
             if mark.moved {
@@ -157,6 +166,25 @@ impl<'v> View<'v> {
             }
         }
         report
+    }
+
+    /// For an ending or a hyphen that stays away, the end of the word that it was put to. Other text may lie between.
+    fn stem_of(self, entry: &Entry) -> Option<Size> {
+        let (history, first) = (self.history, entry.slots[0].first());
+        let origins = |slot: Slot| history.chain(slot.chain).origins(slot.chain, slot.n);
+        let shows = |slot: Slot| self.fragment(self.point_before(slot).at).visible();
+        let c = history.char(first);
+        (entry.kind == KeptKind::NotRestored && (c == '-' || is_letter(c))).then_some(())?;
+        let left = origins(first).left.filter(|_| c == '-' || !origins(first).replaces);
+        // Its writer may have deleted what lay between.
+        let is_passed = |slot: Slot| {
+            let mut deleters =
+                self.marks().of_kind(self.fragment(self.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
+            deleters.any(|op| history.chain(op.chain).run == history.chain(first.chain).run)
+        };
+        let stem =
+            std::iter::successors(left, |&slot| origins(slot).left).take(LONGEST_WORD).find(|&it| !is_passed(it))?;
+        (is_letter(history.char(stem)) && shows(stem)).then(|| self.offset_of(self.point_after(stem)))
     }
 
     pub(super) fn quote(self, mark: &Mark) -> String {
@@ -242,67 +270,115 @@ impl<'v> View<'v> {
 }
 
 impl<'v> Findings<'v> {
-    fn new(scene: Scene<'v>, revert: Option<RunId>) -> Self {
+    fn new(mut scene: Scene<'v>, revert: Option<RunId>) -> Self {
+        let Some(kept) = scene.recall(revert.is_none()) else { return Self::surveying(scene, revert, true) };
+        let nearby = kept.1.nearby.clone();
+        if let Some(is_long) = nearby.trimmed {
+            scene.trim(is_long);
+        }
+        // The spots of such marks need a survey.
+        if !scene.displaced().is_empty() {
+            return Self::surveying(scene.untrimmed(), revert, false);
+        }
+        Self::of(Survey::empty(scene), revert, (nearby, Vec::new()), Source::Shelf(kept))
+    }
+
+    /// The same findings, with their survey.
+    pub fn afresh(&self) -> Self {
+        Self::surveying(self.survey.scene.untrimmed(), self.revert, true)
+    }
+
+    fn surveying(scene: Scene<'v>, revert: Option<RunId>, may_be_kept: bool) -> Self {
         let (view, departures) = (scene.view, scene.departures());
         let departs = |_: &Scene, zone: &Zone| {
             let next = departures.get(departures.partition_point(|entry| entry.at.chars < zone.text.start));
             next.is_some_and(|entry| entry.at.chars <= zone.text.end)
         };
         let survey = Survey::noisy(scene, departs);
-        // Tracing passages cuts the stretches, and so numbers them anew.
-        let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
         if is_spent() {
-            return Self { survey, revert, kept: Vec::new(), check: Vec::new(), told: Vec::new() };
+            return Self {
+                survey,
+                revert,
+                kept: Vec::new(),
+                check: Vec::new(),
+                told: Vec::new(),
+                source: Source::Survey(None),
+            };
         }
-        let mut check = survey.scene.breaks(&survey.cut_sentences());
+        // Tracing passages cuts the stretches, and so numbers them anew.
+        let nearby = survey.nearby(if departures.is_empty() { departures } else { survey.scene.departures() });
+        let unread = survey.unread.iter().map(|text| {
+            let [start, end] = [text.start, text.end].map(|offset| size_at(view, offset));
+            Mark::new(Why::Unread, (start, end - start), Vec::new())
+        });
+        let displaced = Vec::from_iter(unread.chain(survey.scene.displaced()));
+        let source = Source::Survey((may_be_kept && displaced.is_empty()).then(|| nearby.clone()));
+        Self::of(survey, revert, (nearby, displaced), source)
+    }
+
+    /// Adds the breaks at a distance, and puts all in order.
+    fn of(survey: Survey<'v>, revert: Option<RunId>, (nearby, displaced): (Nearby, Vec<Mark>), source: Source) -> Self {
+        let (view, mut kept, mut check) = (survey.scene.view, nearby.kept, survey.scene.breaks(&nearby.cut));
         let copies = check.len();
         kept.retain(|entry| {
-            let Some(mark) = survey.scene.pasted(entry) else { return true };
+            let Some(mark) = survey.scene.pasted(&entry.mark) else { return true };
             let meets = |it: &Mark| it.why == Why::Copied && it.at < mark.at + mark.len && mark.at < it.at + it.len;
             if !check[..copies].iter().any(meets) {
                 check.push(mark);
             }
             false
         });
-        for text in &survey.unread {
-            let [start, end] = [text.start, text.end].map(|offset| size_at(view, offset));
-            check.push(Mark::new(Why::Unread, (start, end - start), Vec::new()));
-        }
-        check.extend(survey.scene.move_marks());
-        check.extend(survey.scene.emptied_by_moves());
-        check.extend(survey.scene.under_other_headings());
-        let sieve = LazyCell::new(|| Sieve::of(&survey.scene));
-        for window in survey.windows.iter().take_while(|_| !is_spent()) {
-            let later = survey.later_cells(window);
-            kept.extend(survey.stranded(window, &later));
-            check.extend(survey.marks(&sieve, &window.0, &later));
-        }
-        drop(sieve);
-        if !affords(NAME_STEPS * (kept.len() + check.len())) {
+        check.extend(displaced.into_iter().chain(nearby.check));
+        if !affords(NAME_STEPS * check.len()) {
             (kept, check) = Default::default();
         }
-        kept.sort_by_cached_key(|entry| (entry.at, view.order(view.point_before(entry.slots[0].first()))));
+        kept.sort_by_cached_key(|it| (it.mark.at, view.order(view.point_before(it.mark.slots[0].first()))));
+        for Named { id, settled_by, mark } in &mut kept {
+            (*settled_by, mark.by) =
+                (view.settler(id).or(settled_by.take()), view.earliest(std::mem::take(&mut mark.by)));
+        }
         check.sort_by_key(|mark| (mark.at, mark.why, mark.len));
         check.dedup_by_key(|mark| (mark.at, mark.why));
-        let departing = kept.iter().filter(|it| matches!(it.kind, KeptKind::NotRestored | KeptKind::NotRemoved));
-        let (told, restored) = (departing.flat_map(|it| it.slots.iter().copied()).collect(), survey.restored());
-        let name = |mut entry: Entry| {
-            let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
-            let choice = survey.passage_of(entry.part).and_then(|passage| restored.get(&passage));
-            // Stranded words are listed only if they were typed without the outcome in view, and they outlive `original`.
-            let decider = || survey.decider(&entry.by, choice.copied()).filter(|_| entry.kind != KeptKind::Stranded);
-            let decider = || decider().map(|op| view.author(op).to_owned());
-            let settled_by = view.settler(&id).or_else(decider);
-            entry.by = view.earliest(entry.by);
-            Named { id, settled_by, mark: entry }
-        };
-        let (kept, check) =
-            (kept.into_iter().map(name).collect(), check.into_iter().map(|it| view.name_mark(it)).collect());
-        Self { survey, revert, kept, check, told }
+        let told = kept.iter().flat_map(|it| it.mark.departing()).collect();
+        Self { survey, revert, kept, check: check.into_iter().map(|it| view.name_mark(it)).collect(), told, source }
+    }
+}
+
+impl Scene<'_> {
+    /// The marks for text that moves or headings have left out of place.
+    fn displaced(&self) -> Vec<Mark> {
+        [self.move_marks(), self.emptied_by_moves(), self.under_other_headings()].concat()
     }
 }
 
 impl Survey<'_> {
+    /// `kept` are its scene's departures.
+    fn nearby(&self, mut kept: Vec<Entry>) -> Nearby {
+        let (view, sieve, mut check) = (self.scene.view, LazyCell::new(|| Sieve::of(&self.scene)), Vec::new());
+        for window in self.windows.iter().take_while(|_| !is_spent()) {
+            let later = self.later_cells(window);
+            kept.extend(self.stranded(window, &later));
+            check.extend(self.marks(&sieve, &window.0, &later));
+        }
+        if !affords(NAME_STEPS * kept.len()) {
+            return Nearby::default();
+        }
+        let restored = self.restored();
+        let name = |entry: Entry| {
+            let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
+            let choice = self.passage_of(entry.part).and_then(|passage| restored.get(&passage));
+            // Stranded words are listed only if they were typed without the outcome in view, and they outlive `original`.
+            let decider = self.decider(&entry.by, choice.copied()).filter(|_| entry.kind != KeptKind::Stranded);
+            Named { id, settled_by: decider.map(|op| view.author(op).to_owned()), mark: entry }
+        };
+        Nearby {
+            kept: kept.into_iter().map(name).collect(),
+            check,
+            cut: self.cut_sentences(),
+            trimmed: self.scene.trimmed,
+        }
+    }
+
     /// The passages for which the choice `original` stands, each with the latest such.
     fn restored(&self) -> FxHashMap<usize, Op> {
         let (view, history) = (self.scene.view, self.scene.view.history);

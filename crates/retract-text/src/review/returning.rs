@@ -95,6 +95,15 @@ impl Survey<'_> {
         (firm, bound)
     }
 
+    /// The edit of a third run that has deleted an old cell, if only a correction's claim still shows that. A choice hides it
+    /// for just as long as that edit stands.
+    pub fn earlier_deleter(&self, passage: &Traced, cell: &Cell) -> Option<Op> {
+        let view = self.scene.view;
+        (!cell.soft && !self.is_later(passage, cell.writer) && !self.scene.scope.owns(cell.writer)).then_some(())?;
+        let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+        deleters.filter_map(|op| self.revertible(op)).min_by(|a, b| view.history.by_age(a, b))
+    }
+
     /// An edit, if it is in effect and a revert of another run could take it back.
     pub fn revertible(&self, op: Op) -> Option<Op> {
         let (view, history) = (self.scene.view, self.scene.view.history);

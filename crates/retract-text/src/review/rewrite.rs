@@ -13,6 +13,7 @@ use super::survey::{Sides, Survey, Traced};
 use super::whole_words::Leeway;
 use super::window::{Cell, Cells, Reading, Window, whole_values};
 use crate::checkout::{MarkKind, Standing};
+use crate::local::Op;
 
 /// A change to some cells of a window.
 #[derive(Default)]
@@ -201,6 +202,11 @@ impl Survey<'_> {
         [if self.scene.taken { When::Standing } else { without() }, without()].map(|when| self.scene.lens(when))
     }
 
+    /// Whether an operation belongs to an edit that its author has withdrawn, as a lens has it.
+    fn is_undone_by_author(&self, op: Op, lens: &Lens) -> bool {
+        lens.standing(self.scene.view.history.edit_of(op)) == Standing::Withdrawn
+    }
+
     fn restoring_values(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
         let (window, Sides { base, with, without, .. }) = (self.window(passage), sides);
         let (mut apart, mut frozen) = (self.apart(passage, base), FxHashSet::default());
@@ -262,6 +268,11 @@ impl Survey<'_> {
                 && then.standing(cell.writer) == Standing::InEffect
                 && view.marks().shows(cell.marks, cell.slot.n, true, acts)
         };
+        let is_let_go = |cell: &Cell| {
+            let view = self.scene.view;
+            let mut keeps = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Keep);
+            keeps.all(|op| !then.acts(MarkKind::Keep, op) || self.is_undone_by_author(op, &lens))
+        };
         for index in passage.reach.clone().filter(|index| !frozen.contains(index)) {
             let cell = &window.cells[index];
             let shown = [&lens, &standing].map(|lens| lens.shows(cell));
@@ -278,7 +289,12 @@ impl Survey<'_> {
                 (true, _) if letters.contains(&(index as u32)) => blanks.push(index),
                 (true, [true, true]) | (false, [false, false]) => {}
                 // What its own author has withdrawn since is not the reviewer's to bring back.
-                (true, _) => shows.extend((lens.standing(cell.writer) != Standing::Withdrawn).then_some(index)),
+                // Nor is what only their edit held against a revert.
+                (true, _) => match lens.standing(cell.writer) {
+                    Standing::Withdrawn => {}
+                    Standing::Reverted if !cell.soft && is_let_go(cell) => {}
+                    _ => shows.push(index),
+                },
                 _ if cell.soft && !lens.keeps(cell) => hides.extend(parts_old_word().then_some(index)),
                 _ => hides.extend((!is_left(index) && !is_back(index)).then_some(index)),
             }

@@ -313,6 +313,8 @@ pub(super) struct Scene<'v> {
     pub targets: Vec<Target>,
     pub scope: Scope,
     pub touched: Vec<Touched>,
+    /// How those were [trimmed](Self::trim), if they were.
+    pub trimmed: Option<bool>,
     /// The edits stand taken back.
     pub taken: bool,
     /// The reverts or undos by which they stand as they do.
@@ -341,7 +343,14 @@ impl<'v> Scene<'v> {
         branches.retain(|&op| began.is_some_and(|began| !past.includes(op, began)));
         let taken = wanted == Some(Standing::Reverted);
         let (deciders, old, aware) = Default::default();
-        Self { view, past, targets, scope, touched, taken, deciders, began, branches, old, aware }
+        Self { view, past, targets, scope, touched, trimmed: None, taken, deciders, began, branches, old, aware }
+    }
+
+    /// As it was before its stretches were trimmed.
+    pub fn untrimmed(&self) -> Self {
+        let wanted = if self.taken { Standing::Reverted } else { Standing::InEffect };
+        let (past, deciders) = (self.past.clone(), self.deciders.clone());
+        Self { past, deciders, ..Self::new(self.view, self.targets.clone(), Some(wanted)) }
     }
 
     pub fn lens<'a>(&'a self, when: When<'a>) -> Lens<'a> {
@@ -463,7 +472,8 @@ impl<'v> Scene<'v> {
             let mut start = None;
             if let Some(last) = zones.last_mut() {
                 if one.at.chars - last.text.end > NEAR && !joined(index) {
-                    let (end, next) = (self.line_edge(last.text.end, true), self.line_edge(one.at.chars, false));
+                    let (end, next) =
+                        (self.view.line_edge(last.text.end, true), self.view.line_edge(one.at.chars, false));
                     start = (end < next).then_some(next);
                     last.text.end = end;
                 }
@@ -472,11 +482,11 @@ impl<'v> Scene<'v> {
                     continue;
                 }
             }
-            let start = start.unwrap_or_else(|| self.line_edge(one.at.chars, false));
+            let start = start.unwrap_or_else(|| self.view.line_edge(one.at.chars, false));
             zones.push(Zone { touched: index..index + 1, text: start..one.end(), between: [None; 2] });
         }
         if let Some(last) = zones.last_mut() {
-            last.text.end = self.line_edge(last.text.end, true);
+            last.text.end = self.view.line_edge(last.text.end, true);
         }
         self.take_in_originals(&mut zones);
         zones
@@ -514,15 +524,17 @@ impl<'v> Scene<'v> {
             let text = &mut zones[index].text;
             text.start = text.start.min(at.max(floor));
             if text.end < at + len {
-                text.end = text.end.max(self.line_edge(at + len.min(LINE_REACH), true).min(ceiling));
+                text.end = text.end.max(self.view.line_edge(at + len.min(LINE_REACH), true).min(ceiling));
             }
         }
     }
+}
 
+impl View<'_> {
     /// The offset past the nearest line end, other than those directly at `from`.
-    pub fn line_edge(&self, from: u32, forward: bool) -> u32 {
+    pub(super) fn line_edge(&self, from: u32, forward: bool) -> u32 {
         let (mut passed, mut begun) = (0, false);
-        for c in self.view.chars_from(from, forward).take(LINE_REACH as usize) {
+        for c in self.chars_from(from, forward).take(LINE_REACH as usize) {
             passed += 1;
             if begun && is_line_end(c) {
                 break;

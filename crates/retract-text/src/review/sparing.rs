@@ -12,7 +12,7 @@ use super::scene::{Scene, without};
 use super::survey::{Survey, Traced};
 use super::whole_words::Leeway;
 use super::window::Cell;
-use crate::checkout::{MarkKind, Standing, View};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::rules::gaps::origins_after;
 use crate::rules::{key_before, softening};
@@ -57,7 +57,7 @@ impl Survey<'_> {
         // A move is a passage of its own.
         let whole =
             on_spaces.map(|op| view.history.whole_edits(op.into())).filter(|&ops| view.moves_of(ops).is_empty());
-        let mut more = Ops::normalize(whole).to_vec();
+        let mut more = Ops::normalize(whole.chain(self.sequels(edits))).to_vec();
         loop {
             spend(links.len());
             let is_new = |(op, ended): &&(Op, Vec<Ops>)| {
@@ -79,14 +79,44 @@ impl Survey<'_> {
         decisions
     }
 
+    /// What the scope's other edits did to finish some of a passage's: they ended their claims, or wrote their letters again
+    /// in a better place. Without that, what showed between two keys would come back.
+    fn sequels(&self, edits: &[Ops]) -> Vec<Ops> {
+        let (view, history, nobody) = (self.scene.view, self.scene.view.history, OpSet::EMPTY);
+        let is_left_out = |&op: &Op| self.scene.scope.named.holds(op) && !overlaps(edits, &[op.into()]);
+        let mut all = Vec::new();
+        for &ops in edits {
+            let erased =
+                view.stretches_in(history.written(ops), &nobody).filter(|it| !it.visible && it.form == Form::Text);
+            let hops = erased.flat_map(|it| view.marks().of_kind(it.marks, it.slots.start, MarkKind::Delete));
+            let hops = hops.inspect(|_| spend(1)).filter(|&op| history.is_aside(op)).filter(is_left_out);
+            all.extend(hops.map(|op| history.whole_edits(op.into())));
+            history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| {
+                if let Effect::Number(Link::Aside, _) = effect {
+                    all.extend(history.releasing(Op { chain: ops.chain, seq }).filter(is_left_out).map(Ops::from));
+                }
+            });
+        }
+        all
+    }
+
     /// What a settlement `keep` mends in its result. Two whole words that would touch for the first time get a soft space,
     /// and of two such spaces the second turns soft. Each word is one that someone wrote.
     pub fn mending(&self, passage: &Traced, keeping: &Supposal) -> Rewrite {
         let (window, decided) = (self.window(passage), self.scene.lens(When::Decided(keeping)));
-        let cells = window.around(&passage.margin, VALUE_CONTEXT as u32, &window.all());
-        let (now, shows) = (window.read(&cells, &self.scene.lens(When::Now)), |cell: usize| window.cells[cell].visible);
-        let kept = Rewrite::to(window.read(&cells, &decided));
-        let own = kept.with_changes(&now, passage.reach.clone(), |_| true);
+        let (mut own, shows) = (passage.reach.clone(), |cell: usize| window.cells[cell].visible);
+        // The claims of kept edits can reach past their passage, and it answers for all that those change.
+        let (cells, now, kept) = loop {
+            let near = window.around(&own, WITNESS_CONTEXT, &window.all());
+            let margin = window.around(&passage.margin, VALUE_CONTEXT as u32, &window.all());
+            let cells = near.start.min(margin.start)..near.end.max(margin.end);
+            let (now, kept) =
+                (window.read(&cells, &self.scene.lens(When::Now)), Rewrite::to(window.read(&cells, &decided)));
+            let wider = kept.with_changes(&now, own.clone(), |_| true);
+            if std::mem::replace(&mut own, wider) == own {
+                break (cells, now, kept);
+            }
+        };
         let (lenses, within) = (&[&decided], cells.clone());
         let leeway = Leeway { lenses, own, within, is_due: &shows, is_left: &|_| false, may_show: &shows };
         let mended = self.with_whole_words(passage, kept, &cells, &leeway);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use retract_prose::{holds_sentence, is_letter, values};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::check::Mark;
 use super::kept::Entry;
@@ -95,10 +95,21 @@ impl View<'_> {
 impl Findings<'_> {
     /// The spots of those of its marks that are not settled.
     pub fn spots(&self, kept: &[&Named<Entry>], check: &[&Named<Mark>]) -> Vec<Spot> {
+        let kept = Vec::from_iter(kept.iter().copied().filter(|it| it.settled_by.is_none()));
+        let check = check.iter().copied().filter(|it| it.settled_by.is_none());
+        let is_of_passage = |it: &&Named<Mark>| matches!(it.mark.why, Why::Unread | Why::Beside | Why::Merged);
+        let mut spots = self.gathered(&kept, &Vec::from_iter(check.clone().filter(is_of_passage)), Self::gather);
+        let taken: FxHashSet<&String> = spots.iter().flat_map(|spot| &spot.ids).collect();
+        let lone = check.filter(|it| !taken.contains(&it.id));
+        spots.extend(Vec::from_iter(lone.map(|it| self.survey.scene.view.lone_spot(it, self.revert))));
+        spots
+    }
+
+    /// Those in passages.
+    fn gather(&self, kept: &[&Named<Entry>], check: &[&Named<Mark>]) -> Vec<Spot> {
         let (survey, view) = (&self.survey, self.survey.scene.view);
-        let (mut gathered, mut lone) = (Vec::<Gathered>::new(), Vec::new());
-        let mut cursor = (usize::MAX, 0);
-        for &place in kept.iter().filter(|it| it.settled_by.is_none()) {
+        let (mut gathered, mut cursor) = (Vec::<Gathered>::new(), (usize::MAX, 0));
+        for &place in kept {
             let Named { id, mark, .. } = place;
             let Some(passage) = survey.passage_of(mark.part) else { continue };
             let (cells, mut text) = (self.cells_of(mark, &mut cursor), String::new());
@@ -120,13 +131,10 @@ impl Findings<'_> {
             }
         }
         let with_places = gathered.len();
-        for named in check.iter().filter(|it| it.settled_by.is_none()) {
-            let Named { id, mark, .. } = named;
+        for Named { id, mark, .. } in check {
             let (start, end) = (mark.at, mark.at + mark.len);
             let next = gathered[..with_places].partition_point(|spot| spot.end < start);
-            let is_in =
-                |spot: &&mut Gathered| spot.start <= end && matches!(mark.why, Why::Unread | Why::Beside | Why::Merged);
-            if let Some(spot) = gathered[..with_places].get_mut(next).filter(is_in) {
+            if let Some(spot) = gathered[..with_places].get_mut(next).filter(|spot| spot.start <= end) {
                 spot.ids.push(id.clone());
                 spot.by.extend(&mark.by);
             } else if let Some(passage) = self.passage_at(mark) {
@@ -141,17 +149,10 @@ impl Findings<'_> {
                     start,
                     end,
                 });
-            } else {
-                lone.push(view.lone_spot(named, self.revert));
             }
         }
         let (mut long, left) = (FxHashMap::default(), self.left());
-        gathered
-            .into_iter()
-            .take_while(|_| !is_spent())
-            .map(|spot| self.spot(spot, &left, &mut long))
-            .chain(lone)
-            .collect()
+        gathered.into_iter().take_while(|_| !is_spent()).map(|spot| self.spot(spot, &left, &mut long)).collect()
     }
 
     /// The cells of an entry. Entries come in order, so the search goes on from the `cursor`'s window and cell.

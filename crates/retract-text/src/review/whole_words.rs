@@ -11,19 +11,19 @@ use rustc_hash::FxHashMap;
 
 use super::lens::{Edits, Lens, When};
 use super::meter::affords;
-use super::repairs::{Written, written_at};
+use super::repairs::written_at;
 use super::rewrite::Rewrite;
 use super::survey::{Survey, Traced};
 use super::window::{Cells, Reading, Window};
-use crate::checkout::would_touch;
+use crate::checkout::{MarkKind, would_touch};
 use crate::local::Slot;
 
 /// So much of the present text is read on each side, which holds the rest of a word.
 const CONTEXT: u32 = LONGEST_WORD as u32;
 /// A longer row of letters is no word.
-const LONGEST_WORD: usize = 64;
+pub(super) const LONGEST_WORD: usize = 64;
 /// Mending one word can uncover another. After so many rounds the rewrite is withheld.
-const MOST_ROUNDS: usize = 4;
+const MOST_ROUNDS: usize = 5;
 
 /// What mending may do.
 pub(super) struct Leeway<'a> {
@@ -56,23 +56,23 @@ impl Survey<'_> {
             };
             let words = trial.words().into_iter().filter(is_own).map(|chars| &trial.result.cells[chars]);
             let is_new = |word: &&[u32]| {
-                !has_word(&now, &trial.result, word)
+                !has_word(&now, &trial, word)
                     && rewrite.anew_at(word[0] as usize).is_none()
                     && !word.iter().all(|&cell| (leeway.is_left)(cell as usize))
             };
             let formed = Vec::from_iter(words.filter(is_new).filter_map(|it| Some((it, self.rivals_of(window, it)?))));
-            rewrite.forms_word = !formed.is_empty();
-            if formed.is_empty() || round == MOST_ROUNDS {
-                let seams = trial.seams().filter(|&at| is_own(&(at - 1..at + 1)));
-                for pair in seams.map(|at| [at - 1, at].map(|at| trial.result.cells[at])) {
-                    if !now.has_pair(&pair) && !self.have_touched(window, pair) {
-                        is_mended = true;
-                        rewrite.part(window, pair);
-                    }
-                }
+            let seams = trial.seams().filter(|&at| formed.is_empty() && is_own(&(at - 1..at + 1)));
+            let seams = seams
+                .filter(|&at| !has_token(&now, &trial, at))
+                .map(|at| [at - 1, at].map(|at| trial.result.cells[at]));
+            let seams = Vec::from_iter(seams.filter(|&pair| !self.have_touched(window, pair)));
+            // The verdict is always on the text that the last mend has left.
+            rewrite.forms_word = !(formed.is_empty() && seams.is_empty());
+            if !rewrite.forms_word || round == MOST_ROUNDS {
                 break;
             }
             is_mended = true;
+            seams.into_iter().for_each(|pair| rewrite.part(window, pair));
             for (word, written) in formed {
                 Mender { window, leeway, now: &now, trial: &trial.result, rewrite: &mut rewrite }.mend(word, written);
             }
@@ -106,9 +106,7 @@ impl Survey<'_> {
         let (pair, is_near) =
             ([left.slot, right.slot], window.moves_in(&(pair[0] as usize..pair[1] as usize + 1)).next().is_none());
         (left.writer == right.writer && left.slot.n + 1 == right.slot.n)
-            || written_at(&self.scene.past, left.slot, right.slot).map_or(is_near, |Written { words, seams }| {
-                seams.contains(&pair) || words.iter().any(|word| word.windows(2).any(|it| it == pair))
-            })
+            || written_at(&self.scene.past, left.slot, right.slot).map_or(is_near, |it| it.has_pair(pair))
     }
 
     /// `None` if someone wrote a word. Otherwise those that have stood at its place instead, by their cells, oldest first.
@@ -118,11 +116,27 @@ impl Survey<'_> {
         if word.len() > LONGEST_WORD || !affords(word.len()) || self.is_plainly_written(window, word, &slots) {
             return None;
         }
-        let written = written_at(&self.scene.past, slots[0], slots[slots.len() - 1])?.words;
-        (!written.contains(&slots)).then_some(())?;
-        let near = window.around(&own, CONTEXT, &window.all());
+        let written = written_at(&self.scene.past, slots[0], slots[slots.len() - 1])?;
+        // Nobody wrote a soft space, so nobody wrote `$ 100` with one.
+        let is_hard = |&cell: &usize| !window.cells[cell].soft;
+        let is_typed = word.iter().all(|&cell| is_hard(&(cell as usize)));
+        // A hyphen that has joined two older words was not meant to stand alone.
+        let run = |slot: Slot| self.scene.view.history.chain(slot.chain).run;
+        let is_joint = |pair: &[Slot]| pair[0] == slots[0] && run(pair[1]) != run(pair[0]);
+        let is_loose = window.cells[own.start].char == '-'
+            && slots.len() == 1
+            && written.words.iter().any(|it| it.windows(2).any(is_joint));
+        (is_loose || !is_typed || !written.has_word(self.scene.view.history, &slots)).then_some(())?;
+        let near = window.around(&own, CONTEXT, &window.all()).filter(is_hard);
         let cells = FxHashMap::from_iter(near.map(|cell| (window.cells[cell].slot, cell)));
-        Some(written.iter().filter_map(|word| word.iter().map(|slot| cells.get(slot).copied()).collect()).collect())
+        Some(
+            written
+                .words
+                .iter()
+                .filter(|word| !is_loose || word.len() > 1)
+                .filter_map(|word| word.iter().map(|slot| cells.get(slot).copied()).collect())
+                .collect(),
+        )
     }
 
     /// Whether a word lies whole in the middle of text that was written in a row, or one edit wrote it and left it so.
@@ -145,7 +159,16 @@ impl Survey<'_> {
                 && !history.is_aside(writer)
                 && window.read(&context, &self.scene.lens(When::After(Edits::from_elem(writer, 1)))).has_value(word)
         };
+        // The key after it may have been a slip.
+        let is_slip = |slot: Slot| {
+            let (view, key) = (self.scene.view, history.writer(slot));
+            let mut erasers =
+                view.marks().of_kind(view.fragment(view.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
+            erasers.any(|op| history.chain(op.chain).run == history.chain(key.chain).run)
+        };
+        let is_key = |&slot: &Slot| history.writer(slot) != history.writer(last);
         slots.windows(2).all(|pair| history.is_row(pair[0], pair[1]))
+            && !next(&last).filter(is_key).is_some_and(is_slip)
             && [start, end].into_iter().all(|at| !joins(&text[..at], &text[at..]))
             && ((is_known(&text[..start]) && is_known(&text[end..])) || is_of_one_splice())
     }
@@ -255,15 +278,27 @@ impl Mender<'_> {
     }
 }
 
-/// Whether a word of a `result` shows `now`, and not just as the part of one that touches other characters.
-fn has_word(now: &Reading, result: &Reading, word: &[u32]) -> bool {
-    let touching = |reading: &Reading| {
+/// Whether a word of a `trial` shows `now`, and not just as the part of one that touches other characters.
+fn has_word(now: &Reading, trial: &Rewrite, word: &[u32]) -> bool {
+    let touching = |reading: &Reading, is_spaced: &dyn Fn(usize) -> bool| {
         let Range { start, end } = reading.chars_in(&(word[0] as usize..word[word.len() - 1] as usize + 1));
         [(start, start.wrapping_sub(1)), (end, end)].map(|(at, other)| {
-            (reading.touches_at(at) || reading.chars.get(other) == Some(&'-')).then(|| reading.cells[other])
+            let touches = reading.touches_at(at) || reading.chars.get(other) == Some(&'-');
+            (touches && !at.checked_sub(1).is_some_and(is_spaced)).then(|| reading.cells[other])
         })
     };
-    now.has_value(word) && touching(now).into_iter().zip(touching(result)).all(|(old, new)| old.is_none() || old == new)
+    let mut sides = touching(now, &|_| false).into_iter().zip(touching(&trial.result, &|at| trial.is_spaced(at)));
+    now.has_value(word) && sides.all(|(old, new)| old.is_none() || old == new)
+}
+
+/// Whether all between the blanks around a place in a `trial` shows so `now`.
+fn has_token(now: &Reading, trial: &Rewrite, at: usize) -> bool {
+    let Reading { chars, cells } = &trial.result;
+    let goes_on = |at: usize| !chars[at].is_whitespace();
+    let start = (0..at).rev().take_while(|&it| goes_on(it) && !trial.is_spaced(it)).last().unwrap_or(at);
+    let end =
+        (at..chars.len()).take_while(|&it| goes_on(it) && !trial.is_spaced(it - 1)).last().map_or(at, |it| it + 1);
+    cells[start..end].windows(2).all(|pair| now.has_pair(pair))
 }
 
 fn insert(sorted: &mut Vec<usize>, cell: usize) {

@@ -50,6 +50,12 @@ impl Cell {
             }
     }
 
+    /// Whether the same operations wrote and marked the next.
+    pub fn is_like(&self, next: &Self) -> bool {
+        self.like_its_neighbours
+            && (self.writer, self.marks, self.visible, self.soft) == (next.writer, next.marks, next.visible, next.soft)
+    }
+
     /// The operations that wrote or marked it.
     pub fn ops(&self, view: View) -> impl Iterator<Item = Op> {
         let marks = view.marks().iter(self.marks).filter(|mark| mark.kind != MarkKind::Excuse);
@@ -135,7 +141,7 @@ impl Window {
                 continue;
             }
             let (marks, visible, soft) = (fragment.marks(), fragment.visible(), fragment.form() != Form::Text);
-            let like_its_neighbours = view.marks().iter(marks).all(|mark| mark.step == 0);
+            let like_its_neighbours = view.marks().are_even(marks);
             let (mut writer, mut next_writer) = (Op { chain: 0, seq: 0 }, 0);
             for slot in (all.start..gap.start).chain(gap.end..all.end).map(|n| Slot { chain: all.chain, n }) {
                 if slot.n >= next_writer {
@@ -163,6 +169,11 @@ impl Window {
             }
         }
         Some(Self { cells, markers, end: at, before })
+    }
+
+    /// The first of each row of cells that are [alike](Cell::is_like).
+    pub fn unlike(&self, cells: &Cells) -> impl Iterator<Item = &Cell> + Clone {
+        self.cells[cells.clone()].chunk_by(Cell::is_like).map(|row| &row[0])
     }
 
     pub fn all(&self) -> Cells {

@@ -66,7 +66,8 @@ impl Draft<'_> {
         }
     }
 
-    fn reaches(&mut self, start: Progress, wanted: &[Wanted]) -> bool {
+    /// Like [`Self::confirm`], but what has slipped stays written.
+    pub(super) fn reaches(&mut self, start: Progress, wanted: &[Wanted]) -> bool {
         let Some(slip) = self.slip(start, wanted) else { return true };
         differ_in_spaces_at_most(&slip.shown, &slip.wanted) && {
             self.respace(&slip);

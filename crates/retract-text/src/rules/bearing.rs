@@ -96,7 +96,7 @@ fn near(sight: Sight, scope: Scope, range: Range<u32>, deleted: Option<(Slot, Sl
     let reach = (NEAR_OWN, if scope == Scope::Wide { usize::MAX } else { NEAR_TAKEN });
     let mut tails = Vec::new();
     let mut beside = |offset, forward| {
-        let (mut last, mut all) = (None, Vec::new());
+        let (mut last, mut all) = (None, Vec::with_capacity(28));
         for (stretch, state, goes_on) in beside(sight, offset, forward, reach) {
             let tail = last.replace(stretch).filter(|_| goes_on).map(|last| if forward { stretch } else { last });
             tails.extend(tail.map(|tail| tail.slots));

@@ -2,6 +2,8 @@
 //!
 //! Otherwise `a c`, an agent's `b ` and a lawyer's ` x` after the `b` would become `a  x c`.
 
+use std::cell::LazyCell;
+
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList, in_agreed_order};
@@ -9,15 +11,15 @@ use super::gaps::{origins_after, slot_before};
 use super::halves::{deleted, is_movable};
 use super::sight::{NOBODY, Sight, in_order};
 use crate::change::Role;
-use crate::checkout::{Form, MarkKind, MarkList, Standing, View};
+use crate::checkout::{Form, MarkKind, MarkList, Point, Standing, Stretch, View};
 use crate::draft::Draft;
 use crate::history::History;
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots};
 
 /// So many slots are read on each side of an edit.
-const MOST_SLOTS: usize = 400;
+const MOST_SLOTS: u32 = 400;
 /// And so many for the runs that could turn there.
-const NEAR_SLOTS: usize = 48;
+const NEAR_SLOTS: u32 = 48;
 /// The latest of those runs.
 const MOST_RUNS: usize = 4;
 
@@ -92,30 +94,55 @@ impl<'a> Turn<'a> {
             MarkKind::Cover => self.is_in_effect(op) || view.marks().heirs(op).iter().any(|&heir| !self.holds(heir)),
             _ => self.is_in_effect(op),
         };
-        // What an undo brings into effect, and what waits for a turn, is among the dead marks.
-        match self.standing == Standing::InEffect && view.history.char(slot) != ' ' {
-            true => view.shows_if(slot, marks, |kind, op| !view.is_dead(kind, op) && acts(kind, op)),
-            false => view.marks().shows(marks, slot.n, self.is_in_effect(view.history.writer(slot)), acts),
+        match self.wakes_marks(slot) {
+            true => view.marks().shows(marks, slot.n, self.is_in_effect(view.history.writer(slot)), acts),
+            false => view.shows_if(slot, marks, |kind, op| !view.is_dead(kind, op) && acts(kind, op)),
         }
     }
 
-    /// The text on one side of an offset, up to the second character past its gap that would show.
-    fn side(self, offset: u32, forward: bool) -> impl Iterator<Item = Seen> + 'a {
-        let (mut shown, mut is_past_gap) = (0, false);
-        text_from(self.sight, offset, forward).take(MOST_SLOTS).map_while(move |seen| {
-            let would_show = (shown < 2).then(|| self.shows(seen.slot, seen.marks))?;
-            is_past_gap |= seen.shows;
-            shown += usize::from(would_show && is_past_gap);
-            Some(Seen { would_show, ..seen })
-        })
+    /// What an undo brings into effect, and what waits for a turn, is among the dead marks.
+    fn wakes_marks(&self, slot: Slot) -> bool {
+        self.standing != Standing::InEffect || self.sight.view.history.char(slot) == ' '
+    }
+
+    /// Whether a stretch plainly stays hidden: no live mark keeps it, and its run stays taken back or a deletion stands.
+    fn hides(&self, stretch: &Stretch) -> bool {
+        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
+        let run = sight.run_of(stretch.slots.chain);
+        let is_away = run != self.run && stretch.writer == Standing::Reverted && view.is_reverted(history, run);
+        let is_deleted = || {
+            let mut deleters = sight.markers(stretch.marks, stretch.slots.start, MarkKind::Delete);
+            deleters.any(|op| sight.run_of(op.chain) != self.run && history.bonds(op).next().is_none())
+        };
+        !stretch.visible
+            && (is_away || is_deleted())
+            && view.marks().live(stretch.marks).all(|mark| mark.kind != MarkKind::Keep)
+    }
+
+    /// Adds the text on one side of an offset, up to the second character past its gap that would show.
+    fn read(self, side: &mut Side, text: &mut Vec<Seen>) {
+        let (view, forward, mut shown, mut is_past_gap) = (self.sight.view, side.forward, 0, false);
+        for stretch in side.stretches() {
+            let (hides, Stretch { marks, visible: shows, .. }) = (self.hides(&stretch), stretch);
+            let was_kept = LazyCell::new(|| view.marks().iter(marks).any(|mark| mark.kind == MarkKind::Keep));
+            is_past_gap |= shows;
+            for slot in in_order(stretch.slots, forward) {
+                let would_show = (!hides || (self.wakes_marks(slot) && *was_kept)) && self.shows(slot, marks);
+                text.push(Seen { slot, marks, shows, would_show });
+                shown += usize::from(would_show && is_past_gap);
+                if shown == 2 {
+                    return;
+                }
+            }
+        }
     }
 
     /// Each space at an offset that would show, and the edit that would bring it next to the space before it.
-    fn spaces(self, offset: u32) -> SmallVec<[(Seen, Option<Op>); 2]> {
-        let (sight, history) = (self.sight, self.sight.view.history);
-        let mut text: Vec<Seen> = self.side(offset, false).collect();
+    fn spaces(self, [before, after]: &mut [Side; 2]) -> SmallVec<[(Seen, Option<Op>); 2]> {
+        let (sight, history, mut text) = (self.sight, self.sight.view.history, Vec::with_capacity(NEAR_SLOTS as usize));
+        self.read(before, &mut text);
         text.reverse();
-        text.extend(self.side(offset, true));
+        self.read(after, &mut text);
         let shown = (0..text.len()).filter(|&index| text[index].would_show);
         let is_space = |index: usize| history.char(text[index].slot) == ' ';
         let pairs = shown.clone().zip(shown.skip(1)).filter(|&(_, right)| is_space(right));
@@ -150,38 +177,69 @@ impl<'a> Turn<'a> {
     }
 }
 
-/// The slots of text from the start of the gap at an offset on, nearest first.
-fn text_from(sight: Sight<'_>, offset: u32, forward: bool) -> impl Iterator<Item = Seen> {
-    let stretches = sight.gap_start(offset).into_iter().flat_map(move |it| sight.view.stretches(it, forward, NOBODY));
-    let slots = stretches.flat_map(move |it| in_order(it.slots, forward).map(move |slot| (slot, it)));
-    let text = slots.take(2 * MOST_SLOTS).filter(|(_, it)| it.form == Form::Text);
-    text.map(|(slot, it)| Seen { slot, marks: it.marks, shows: it.visible, would_show: it.visible })
+/// The text on one side of the start of a gap, nearest first. It is walked once for all turns, as far as any reads.
+struct Side<'a> {
+    view: View<'a>,
+    forward: bool,
+    walked: Vec<Stretch>,
+    point: Option<Point>,
+    /// How many more slots of text may be read, and of any form.
+    room: [u32; 2],
+}
+
+impl<'a> Side<'a> {
+    fn new(view: View<'a>, point: Option<Point>, forward: bool) -> Self {
+        Self { view, forward, walked: Vec::new(), point, room: [MOST_SLOTS, 2 * MOST_SLOTS] }
+    }
+
+    fn stretches(&mut self) -> impl Iterator<Item = Stretch> + use<'_, 'a> {
+        (0..).map_while(|index| self.walked.get(index).copied().or_else(|| self.walk_on()))
+    }
+
+    fn walk_on(&mut self) -> Option<Stretch> {
+        loop {
+            let room = Some(self.room[0].min(self.room[1])).filter(|&room| room > 0)?;
+            let mut stretch = self.view.stretches(self.point?, self.forward, NOBODY).next()?;
+            let (len, Slots { start, end, .. }) = (stretch.slots.len().min(room), stretch.slots);
+            (stretch.slots.start, stretch.slots.end) =
+                if self.forward { (start, start + len) } else { (end - len, end) };
+            self.point = Some(if self.forward { stretch.end() } else { stretch.start() });
+            self.room[1] -= len;
+            if stretch.form == Form::Text {
+                self.room[0] -= len;
+                self.walked.push(stretch);
+                return Some(stretch);
+            }
+        }
+    }
 }
 
 /// The turns of the runs that have worked at an offset.
-fn turns(sight: Sight<'_>, offset: u32) -> impl Iterator<Item = Turn<'_>> {
+fn turns<'a>(sight: Sight<'a>, offset: u32, sides: &mut [Side; 2]) -> impl Iterator<Item = Turn<'a>> + use<'a> {
     let mut edits = OpList::new();
-    for forward in [false, true] {
-        let mut shown = 0;
-        for seen in text_from(sight, offset, forward).take(NEAR_SLOTS) {
-            for touch in sight.touches(seen.slot, seen.marks) {
+    for side in sides {
+        let (forward, mut shown, mut passed) = (side.forward, 0, 0);
+        for Stretch { slots, marks, visible, .. } in side.stretches() {
+            for touch in sight.touches(if forward { slots.first() } else { slots.last() }, marks) {
                 let is_known = edits.iter().any(|op| sight.run_of(op.chain) == touch.run);
                 let is_edit = touch.run != sight.run && sight.view.history.run(touch.run).opening.role == Role::Edits;
                 edits.extend((is_edit && !is_known).then_some(touch.op));
             }
-            shown += usize::from(seen.shows);
-            if shown == 2 {
+            shown += if visible { slots.len() } else { 0 };
+            passed += slots.len();
+            if shown >= 2 || passed >= NEAR_SLOTS {
                 break;
             }
         }
     }
     in_agreed_order(sight, &mut edits);
+    let word = |forward| sight.shown_from(offset, forward).take(2).find(|it| it.0 != ' ').map(|(_, slot, _)| slot);
+    let words = if edits.is_empty() { [None; 2] } else { [false, true].map(word) };
     edits.into_iter().rev().take(MOST_RUNS).flat_map(move |edit| {
         let (history, standing) = (sight.view.history, sight.view.standing(edit));
         let whole = Turn { sight, edit, run: sight.run_of(edit.chain), standing, alone: None };
         // A reviewer may take back just the edit that wrote the next word.
-        let words = [false, true].map(|forward| sight.shown_from(offset, forward).take(2).find(|it| it.0 != ' '));
-        let mut writers = words.into_iter().flatten().map(|(_, slot, _)| history.writer(slot));
+        let mut writers = words.into_iter().flatten().map(|slot| history.writer(slot));
         let word =
             writers.rfind(|&op| whole.holds(op) && !history.is_aside(op) && history.written(op.into()).len() > 1);
         [whole].into_iter().chain(word.map(|edit| Turn {
@@ -225,14 +283,18 @@ pub(super) fn soften(draft: &mut Draft, offsets: &[u32], edit: Op) {
     draft.claim([for_deleted(draft.sight(), edit)]);
     let (sight, mut ended) = (draft.sight(), Claim::new(Aside::Pin));
     let (mut wanted, mut upheld) = (SmallVec::<[(Slot, Op); 2]>::new(), OpList::new());
-    for (offset, turn) in offsets.iter().flat_map(|&offset| turns(sight, offset).map(move |turn| (offset, turn))) {
-        for (space, cause) in turn.spaces(offset) {
-            let written = waiting(sight, space.slot, space.marks).into_iter().filter(|&(_, edit)| turn.holds(edit));
-            let written: OpList = written.map(|(op, _)| op).collect();
-            let is_known =
-                !written.is_empty() || wanted.iter().any(|&(slot, edit)| slot == space.slot && turn.holds(edit));
-            wanted.extend(cause.filter(|_| !is_known).map(|edit| (space.slot, edit)));
-            if cause.is_some() { &mut upheld } else { &mut ended.replaces }.extend(written);
+    for &offset in offsets {
+        let start = sight.gap_start(offset);
+        let mut sides = [false, true].map(|forward| Side::new(sight.view, start, forward));
+        for turn in turns(sight, offset, &mut sides) {
+            for (space, cause) in turn.spaces(&mut sides) {
+                let written = waiting(sight, space.slot, space.marks).into_iter().filter(|&(_, edit)| turn.holds(edit));
+                let written: OpList = written.map(|(op, _)| op).collect();
+                let is_known =
+                    !written.is_empty() || wanted.iter().any(|&(slot, edit)| slot == space.slot && turn.holds(edit));
+                wanted.extend(cause.filter(|_| !is_known).map(|edit| (space.slot, edit)));
+                if cause.is_some() { &mut upheld } else { &mut ended.replaces }.extend(written);
+            }
         }
     }
     ended.replaces.retain(|op| !upheld.contains(op));

@@ -6,7 +6,7 @@ use super::open_cuts::OpenCuts;
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 
 pub(super) type OpList = SmallVec<[Op; 2]>;
 
@@ -19,6 +19,8 @@ pub(super) struct Claim {
     pub needs: OpList,
     /// The cuts whose pastes end it, and the keys whose row may.
     pub unless: OpList,
+    /// It keeps these slots against an undo of their deletion, and not against the revert of whoever wrote them.
+    pub restored: Vec<Slot>,
     /// It acts only while this edit is taken back.
     sleeps_with: Option<Op>,
     pub judges: Option<Op>,
@@ -35,6 +37,7 @@ impl Claim {
             inherits: OpList::new(),
             needs: OpList::new(),
             unless: OpList::new(),
+            restored: Vec::new(),
             sleeps_with: None,
             judges: None,
             replaces: OpList::new(),
@@ -52,6 +55,11 @@ impl Claim {
 
     pub fn has_needs(&self) -> bool {
         !self.needs.is_empty()
+    }
+
+    pub fn kept(&self) -> impl Iterator<Item = Slot> {
+        let kept = self.effects.iter().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots) } else { None });
+        kept.flat_map(Slots::each)
     }
 
     /// Whether it marks no slot, so that nobody could find it again.
@@ -149,11 +157,47 @@ impl Claim {
         }
     }
 
-    /// Shares the covers of an earlier claim, if it has any.
+    /// Shares the covers of an earlier claim, if it has any. Not if they rest on a third run, which an heir would outlast.
     pub fn inherit(&mut self, sight: Sight, op: Op) {
-        if sight.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Cover(_) | Effect::Inherit(_))) {
+        let (effects, runs) = (sight.view.history.effects(op), [sight.run, sight.run_of(op.chain)]);
+        let needs_another =
+            |it: &Effect| matches!(it, Effect::Op(Link::Needs, on) if !runs.contains(&sight.run_of(on.chain)));
+        if effects.iter().any(|it| matches!(it, Effect::Cover(_) | Effect::Inherit(_)))
+            && !effects.iter().any(needs_another)
+        {
             self.inherits.push(op);
         }
+    }
+
+    /// A value's claim on only the letter that a colleague has just typed ends should they erase that. So does its hold.
+    fn yield_to_slip(&mut self, sight: Sight) {
+        if self.kind == Aside::Value && self.unless.is_empty() && self.kept().nth(1).is_none() {
+            let slip = self.kept().next().and_then(|slot| sight.possible_slip(slot));
+            self.unless.extend(slip);
+        }
+    }
+
+    /// Takes out its keeps of restored text, as a claim for each run that wrote some, which needs that writing.
+    fn split_off_restored(&mut self, sight: Sight) -> Vec<Self> {
+        let (mut splits, mut current) = (Vec::<(RunIx, Self)>::new(), None);
+        for effect in if self.restored.is_empty() { Vec::new() } else { std::mem::take(&mut self.effects) } {
+            match effect {
+                Effect::Keep(slots) if slots.each().all(|slot| self.restored.contains(&slot)) => {
+                    let run = sight.run_of(slots.chain);
+                    let index = splits.iter().position(|it| it.0 == run).unwrap_or_else(|| {
+                        let (needs, unless) = (self.needs.clone(), self.unless.clone());
+                        splits.push((run, Self { judges: self.judges, needs, unless, ..Self::new(self.kind) }));
+                        splits.len() - 1
+                    });
+                    splits[index].1.needs.extend(slots.each().map(|slot| sight.view.history.writer(slot)));
+                    current = Some(index);
+                }
+                Effect::Excuse(_) => {}
+                _ => current = None,
+            }
+            current.map_or(&mut *self, |index| &mut splits[index].1).effects.push(effect);
+        }
+        splits.into_iter().map(|(_, claim)| claim).collect()
     }
 
     /// Takes out its covers of text that a cut hides, as a claim that ends when that is pasted.
@@ -197,7 +241,7 @@ impl Claim {
             split.effects.extend(kept.into_iter().map(Effect::Keep));
         }
         // A cut's own claims end with it.
-        let is_of_cut = |op: &Op| split.unless.contains(&Op { seq: history.whole_edits((*op).into()).start, ..*op });
+        let is_of_cut = |op: &Op| split.unless.contains(&history.edit_of(*op));
         (split.inherits, self.inherits) = self.inherits.iter().copied().partition(is_of_cut);
         split
     }
@@ -282,11 +326,15 @@ impl Draft<'_> {
     pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
         let (before, mut ended, mut upheld) = (self.last(), OpList::new(), OpList::new());
         for mut claim in claims {
+            claim.yield_to_slip(self.sight());
             let replaced = std::mem::take(&mut claim.replaces);
             let mut known: OpList = replaced.iter().chain(&claim.settled).copied().collect();
             in_agreed_order(self.sight(), &mut known);
             let (until_pasted, sleeps_with) = (claim.split_off_cuts(self.sight()), claim.sleeps_with);
-            for operation in [claim, until_pasted].map(|claim| claim.operation(self.sight())).into_iter().flatten() {
+            let restored = claim.split_off_restored(self.sight());
+            let pieces = [claim, until_pasted].into_iter().chain(restored);
+            let operations: SmallVec<[_; 2]> = pieces.filter_map(|claim| claim.operation(self.sight())).collect();
+            for operation in operations {
                 let same = known.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
                 upheld.push(same.copied().unwrap_or_else(|| self.write_sleeping(&operation, sleeps_with)));
             }

@@ -7,7 +7,7 @@ use retract_prose::is_line_end;
 use super::gaps::{origins_of, root_of, slot_before};
 use super::sight::{NOBODY, Sight};
 use super::{leans, parts};
-use crate::checkout::{Form, MarkKind, Marker, OpSet, Stretch, View};
+use crate::checkout::{Form, MarkKind, Marker, OpSet, Standing, Stretch, View};
 use crate::local::{Op, Slot, Slots};
 
 /// The first and the last slot of some text.
@@ -58,7 +58,11 @@ impl Hole {
             if stretch.form != Form::Text {
                 continue;
             }
-            let belongs = history.clock(history.writer(first)) < history.clock(cut) || raced(first);
+            // So do those that were typed while the cut stood taken back.
+            let writer = history.writer(first);
+            let belongs = history.clock(writer) < history.clock(cut)
+                || raced(first)
+                || view.standing_before(writer, cut) != Standing::InEffect;
             let before = view.stretches(stretch.start(), false, NOBODY);
             let mut hidden = before.take_while(|one| !one.visible || one.form != Form::Text);
             match rows.last_mut().filter(|_| !hidden.any(|one| is_cut(one.slots))) {

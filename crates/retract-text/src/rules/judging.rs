@@ -9,12 +9,11 @@ use retract_prose::is_line_end;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList};
-use super::retyping::Retyping;
 use super::rows::{self, Row};
 use super::sight::{Sight, State};
 use super::struck::Struck;
 use super::window::{Cell, Focus, Window};
-use super::{bearing, blanks, halves, line_ends, place, spaces, steady, twins, value};
+use super::{bearing, blanks, halves, line_ends, place, retyping, spaces, steady, twins, value};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Slot, Slots};
 
@@ -23,6 +22,9 @@ const SHORT_TEXT: u32 = 48;
 
 /// Brings this run's claims up to date around `range`, which `edit` has written. A `cut` has its ends and its length.
 pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>, may_hop: bool) {
+    if range.len() == 1 && retyping::withdraw(draft, edit, range.end) {
+        return;
+    }
     let (deleted, cut_len) = (cut.map(|(ends, _)| ends), cut.map_or(0, |(_, len)| len));
     let (len, written) = (range.len() as u32, range.clone());
     let edges = edges(&range, deleted, cut_len);
@@ -30,6 +32,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     let (row, mut outgrown) = (draft.sight().row(edit, range.start), None::<OpList>);
     draft.claim(draft.sight().leftovers(edit, row, range.end));
     draft.relied_on.clear();
+    rows::end_with_slip(draft, edit);
     for &focus in &edges {
         let mut window = Window::new(draft.sight(), focus);
         if len <= SHORT_TEXT && rows::parts_value(draft.sight(), &window, edit, &written) {
@@ -53,7 +56,9 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     };
     // Any other value that a parting key would let go, were the page not to rely on that, was passing too.
     let relied_on = draft.relied_on.iter().copied().filter(|&op| draft.sight().is_claim(op, Aside::Value));
-    outgrown.iter_mut().for_each(|all| all.extend(relied_on.clone()));
+    if let Some(all) = &mut outgrown {
+        all.extend(relied_on.chain(rows::unreached_holds(draft.sight(), &written)));
+    }
     if deleted.is_some() {
         let claims = twins::claims(draft.sight(), &written);
         held.extend(claims.iter().flat_map(|claim| claim.ends(draft.sight())));
@@ -73,7 +78,15 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         write_spaces(draft, &window, rewrite);
         claim(draft, steady::needless_keeps(draft.sight(), &window));
     }
-    held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
+    // The holds against many runs end at the same few places.
+    let mut seen = SmallVec::<[(u32, Op); 4]>::new();
+    for slot in held {
+        let place = (draft.sight().offset_of(slot), draft.last());
+        if !seen.contains(&place) {
+            seen.push(place);
+            set_apart(draft, place.0);
+        }
+    }
     draft.claim(line_ends::claim(draft.sight(), [written.start, written.end], deleted.map(|(first, _)| first)));
     draft.claim(line_ends::against_undo(draft.sight(), written.end));
     let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
@@ -170,7 +183,6 @@ fn judge_values(
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
     let mending =
         spots.iter().find_map(value::Spot::mending).or_else(|| value::own_mending(draft.sight(), &window, edit));
-    let mending = mending.or_else(|| Retyping::up_to(draft.sight(), edit, None)?.mending(draft.sight(), focus.offset));
     let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
     let (hop, start) = ((may_hop && mending.is_none()).then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {
@@ -204,6 +216,11 @@ fn judge_replacements<'a>(
     let (sight, began) = (draft.sight(), draft.sight().clock(first_key));
     let is_claimed =
         |cell: &&Cell| cell.marks != 0 && sight.own_claims(cell.marks).any(|op| sight.is_claim(op, Aside::Replacement));
+    let mut last = (0, false);
+    let is_claimed = |cell: &&Cell| {
+        last = (cell.marks, if last.0 == cell.marks { last.1 } else { is_claimed(cell) });
+        last.1
+    };
     let claimed: Vec<Slot> = near.filter(is_claimed).map(|cell| cell.slot).collect();
     let claims = bearing::claims(sight, range.clone(), deleted, &claimed, began);
     let mut held: Vec<Slot> = claims.iter().flat_map(|claim| claim.ends(sight)).collect();

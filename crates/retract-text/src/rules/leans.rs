@@ -118,6 +118,9 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
     // What is written at the end of a line stays with that line.
     let [starts_line, ends_line] = sides.map(|side| side.is_none_or(|it| is_line_end(view.history.char(it))));
+    // A line's last sentence goes on from its writer's space, whatever new line races it.
+    let goes_on = ends_line && !starts_line && sides[0].is_some_and(|it| sight.is_own(it.chain));
+    let kind = if kind == Kind::Starts && goes_on && !follows_hidden { Kind::Joins } else { kind };
     let is_line = starts_line || kind == Kind::NextLine;
     let is_fence =
         |it: &Marker| (!is_line && grain_of(view, it) == Grain::Line) || parts_line_from_end(sight, it, is_line);

@@ -10,7 +10,7 @@ use super::claim::Claim;
 use super::sight::{LONGEST_WORD, Sight, in_order};
 use super::turns::{is_word, starts_line};
 use crate::change::Role;
-use crate::checkout::{Form, MarkKind, Standing};
+use crate::checkout::{Form, MarkKind, Standing, Stretch};
 use crate::local::{Aside, RunIx, Slot};
 
 /// How far a line is read on each side of an edit, and a run's lines are followed back.
@@ -94,7 +94,12 @@ pub(super) fn against_undo(sight: Sight, offset: u32) -> Option<Claim> {
     view.standing_targets().next()?;
     let deletions = |slot| sight.marking(slot, MarkKind::Delete).filter(|&op| view.standing(op) == Standing::Reverted);
     let side = |forward| sight.shown_from(offset, forward).take(LONGEST_LINE).take_while(|&(c, ..)| !is_line_end(c));
-    let ends = sight.shown_from(offset + side(true).count() as u32, true).take(LONGEST_WORD);
+    // No undo deletes imported text that nobody has ever deleted.
+    let stays = |it: &Stretch| {
+        view.history.run_of(it.slots.chain).opening.role == Role::Import && sight.is_unmarked(it.marks, it.slots.start)
+    };
+    let rest = side(true).try_fold(0, |len, (.., stretch)| (!stays(&stretch)).then_some(len + 1))?;
+    let ends = sight.shown_from(offset + rest, true).take(LONGEST_WORD);
     let mut ends = ends.take_while(|&(c, ..)| is_line_end(c)).map(|(_, slot, _)| slot).peekable();
     let first = *ends.peek()?;
     let cut = deletions(first).min_by(|a, b| view.history.by_age(a, b))?;

@@ -6,6 +6,7 @@ use super::sight::{LONGEST_WORD, Sight, in_order, joined_len};
 use super::site::{Part, Site};
 use crate::AuthorKind;
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
+use crate::history::strokes::SOFT_EFFECTS;
 use crate::local::{Effect, Link, Op, Slot, Slots};
 
 /// So many claims, spaces and withdrawn keys may lie between two edits that follow each other.
@@ -185,9 +186,17 @@ impl Sight<'_> {
             !written.is_empty() && view.fragment(view.point_before(written.last()).at).form() == Form::Text
         };
         let is_move = |it: &Effect| matches!(it, Effect::Target(Link::Restates, _) | Effect::Number(Link::Marker, _));
-        let moves = |op: Op| !history.is_aside(op) && history.effects(op).iter().any(is_move);
+        let edits = |op: Op| match history.effects(op) {
+            [] => !history.written(op.into()).is_empty() || self.is_erasure(op),
+            effects if effects == SOFT_EFFECTS && history.written(op.into()).len() == 1 => false,
+            effects => {
+                effects.iter().any(|it| matches!(it, Effect::Delete(_)))
+                    || writes(op)
+                    || (!history.is_aside(op) && effects.iter().any(is_move))
+            }
+        };
         let mut earlier = std::iter::successors(Some(op), |&op| history.prev(op)).take(MOST_PASSED);
-        earlier.find(|&op| view.standing(op) != Standing::Withdrawn && (self.deletes(op) || writes(op) || moves(op)))
+        earlier.find(|&op| edits(op) && view.standing(op) != Standing::Withdrawn)
     }
 
     pub fn edit_before(&self, op: Op) -> Option<Op> {
@@ -200,11 +209,22 @@ impl Sight<'_> {
         history.run_of(cut.chain).opening.signature.kind != AuthorKind::Agent && history.written(cut.into()).is_empty()
     }
 
+    fn erases_soft_space(&self, key: Op) -> bool {
+        let history = self.view.history;
+        let is_soft = |slot: Slot| history.char(slot) == ' ' && history.is_aside(history.writer(slot));
+        self.is_erasure(key) && self.cut_ends(key).is_some_and(|[slot, _]| is_soft(slot))
+    }
+
     /// Whether the deletions of two neighbouring slots were made in one go. A person's two splices count as that if their
     /// keys would, since nothing tells those from one row of backspaces.
     pub fn are_one_cut(&self, left: Op, right: Op) -> bool {
         let history = self.view.history;
-        let follows = |op: Op, earlier: Op| self.edit_before(op) == Some(earlier);
+        // A soft space is no part of a cut, but a row of keys erases it like any other.
+        let follows = |op: Op, earlier: Op| {
+            let before = self.edit_before(op);
+            before == Some(earlier)
+                || before.filter(|&it| self.erases_soft_space(it)).and_then(|it| self.edit_before(it)) == Some(earlier)
+        };
         let is_next_line = history.effects(right).contains(&Effect::Number(Link::NextLine, 0));
         let are_keys = self.is_erasure(left) && self.is_erasure(right);
         left == right

@@ -9,13 +9,14 @@ use super::by_hand::{ByHand, LineEnds};
 use super::cuts::is_scrap;
 use super::halves::Half;
 use super::holes::{self, Ends, Hole, offsets, read};
+use super::lapses::Lapses;
 use super::moves::Plan;
 use super::rivals::Rivals;
 use super::sight::NOBODY;
 use super::splice;
 use crate::Splice;
 use crate::checkout::{Form, View};
-use crate::draft::Draft;
+use crate::draft::{Draft, Progress};
 use crate::local::{Aside, Effect, Link, Operation, Slot, Slots};
 
 /// Each stretch of a cut that others have parted from the rest is a move of its own.
@@ -47,6 +48,7 @@ struct Haul {
     carried: Vec<(Range<u32>, String)>,
     /// That, and what would show again.
     text: String,
+    lapses: Lapses,
 }
 
 impl Haul {
@@ -72,8 +74,9 @@ impl Haul {
         carried.sort_by_key(|(range, _)| range.start);
         let targets: Vec<_> = rivals.released(view).chain([cut.target(view)]).chain(cut.covers(view)).collect();
         let shown: String = carried.iter().map(|(_, text)| &text[..]).collect();
+        let lapses = Lapses::of(view, &targets);
         let text = draft.rewrites_without(&targets).iter().fold(shown, |all, hunk| all + &hunk.removed);
-        Self { rivals, pieces, carried, text }
+        Self { rivals, pieces, carried, text, lapses }
     }
 }
 
@@ -82,7 +85,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     let (view, start) = (draft.view(), draft.progress());
     let (slots, text) = (cut.slots_after_hops(view), cut.text(view));
     draft.may_move().then_some(())?;
-    let Haul { rivals, pieces, mut carried, text: left } = Haul::of(draft, cut, &slots);
+    let Haul { rivals, pieces, mut carried, text: left, lapses } = Haul::of(draft, cut, &slots);
     let view = draft.view();
     let staying: usize = pieces.iter().map(|(_, hole)| hole.staying.len()).sum();
     let is_same = carried.is_empty() && differ_in_spaces_at_most(&left, &text);
@@ -105,6 +108,7 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
     rivals.overrule(draft);
     let vetoes = rivals.spent().chain(cut.edits(draft.view())).map(|edit| Effect::Op(Link::Vetoes, edit));
     draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)));
+    lapses.renew(draft, &Vec::from_iter(pieces.iter().map(|(_, hole)| hole.ends)));
     let view = draft.view();
     let moving: Vec<_> = pieces.iter().flat_map(|(_, hole)| hole.moving(view)).collect();
     let moved: String = moving.iter().map(|range| read(view, range)).collect();
@@ -113,6 +117,10 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         draft.give_up(start);
         return None;
     }
+    let (back, place) = (draft.progress(), before.map_or(0, |before| view.offset_of(view.point_after(before)).chars));
+    let mut leaving: Vec<_> = moving.iter().map(|range| (range.clone(), read(view, range))).collect();
+    let goes_along = |slot| moving.iter().any(|range| range.contains(&view.offset_of(view.point_before(slot)).chars));
+    let spaces: Vec<_> = spaces.into_iter().map(|(at, slot)| (at, slot, goes_along(slot))).collect();
     if let Some(ByHand { ends: LineEnds::After(end), .. }) = line {
         let ends = [pieces[0].0[0], end];
         draft.turned_past = before;
@@ -127,17 +135,29 @@ fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Optio
         gather(draft, &moving, ends, before);
     }
     let view = draft.view();
-    let has_gone = |&(_, slot): &(u32, Slot)| !view.fragment(view.point_before(slot).at).visible();
-    carried.extend(spaces.into_iter().filter(has_gone).map(|(at, _)| (at..at + 1, " ".into())));
-    carried.sort_by_key(|(range, _)| range.start);
-    let gone_before = |(range, _): &(Range<u32>, _)| range.end.min(to).saturating_sub(range.start);
-    let at = to - carried.iter().map(gone_before).sum::<u32>();
-    let gone = carried.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
-    let arrival = Wanted { at, removed: "", inserted: if is_adjusted { &moved } else { &text } };
-    let end = at + arrival.inserted.chars().count() as u32;
-    let is_done = draft.confirm(start, &gone.chain([arrival]).collect::<Vec<_>>());
-    draft.is_adjusted |= is_done && is_adjusted;
-    is_done.then_some(end)
+    let has_gone = |&(_, slot, has_moved): &_| has_moved || !view.fragment(view.point_before(slot).at).visible();
+    carried.extend(spaces.into_iter().filter(has_gone).map(|(at, ..)| (at..at + 1, " ".into())));
+    if let Some(end) = arrive(draft, start, &mut carried, to, if is_adjusted { &moved } else { &text }) {
+        draft.is_adjusted |= is_adjusted;
+        return Some(end);
+    }
+    // The end of the cut has changed other text too, as it would have had the paste raced that. A copy would be worse.
+    let may_spill = may_adjust && !is_scrap(&moved, cut.len);
+    let end = may_spill.then(|| arrive(draft, back, &mut leaving, if stays { moving[0].start } else { place }, &moved));
+    match end.flatten() {
+        Some(_) => draft.is_adjusted = true,
+        None => draft.give_up(start),
+    }
+    end.flatten()
+}
+
+/// Where a text ends, if all that has happened since `start` is that some stretches have gone and it has come to `to`.
+fn arrive(draft: &mut Draft, start: Progress, gone: &mut [(Range<u32>, String)], to: u32, text: &str) -> Option<u32> {
+    gone.sort_by_key(|(range, _)| range.start);
+    let at = to - gone.iter().map(|(range, _)| range.end.min(to).saturating_sub(range.start)).sum::<u32>();
+    let gone = gone.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
+    let wanted: Vec<_> = gone.chain([Wanted { at, removed: "", inserted: text }]).collect();
+    draft.reaches(start, &wanted).then(|| at + text.chars().count() as u32)
 }
 
 /// The soft spaces that set some text apart from its neighbours, and may go when it does.

@@ -13,7 +13,7 @@ use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
 use super::replacement::is_stop;
 use super::sight::{LONGEST_WORD, NOBODY, Sight, State, joined_len};
-use super::window::{Cell, Focus, Window};
+use super::window::{Cell, Focus, Window, ends_of_stretches};
 use crate::AuthorKind;
 use crate::checkout::{Form, MarkKind, Stretch};
 use crate::draft::Draft;
@@ -37,6 +37,8 @@ struct Gap<'a> {
     overwritten: Option<(usize, u32)>,
     /// When the text to place was begun, if it is in the gap already.
     is_typed_at: Option<u32>,
+    /// A revert or an undo may have taken some of the gap's text away since then.
+    has_turned: bool,
 }
 
 /// The origins for `text` at an offset. Its run's operation before it is `earlier`.
@@ -57,8 +59,8 @@ pub(super) fn origins(sight: Sight, offset: u32, text: &str, earlier: Op) -> Ori
 }
 
 /// The slot that a replacement follows, if it ends at an offset with the slot `last`, and its run's operation before it
-/// is `earlier`.
-pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op) -> Slot {
+/// is `earlier`. It may start a new word, or be part of an old one.
+pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op, starts_word: bool) -> Slot {
     if sight.view.stretch_after(sight.view.point_after(last), NOBODY).is_none_or(|next| next.visible) {
         return last;
     }
@@ -68,7 +70,9 @@ pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op
     let first = cells.iter().position(|cell| own_deleter(sight, cell).is_some_and(goes_on));
     let end = end_of_cut(sight, cells, first, sight.view.history.char(last));
     let (last, rest) = end.map_or((last, cells), |end| (cells[end].slot, &cells[end + 1..]));
-    rest[..hidden_ending(sight, last, rest)].last().map_or(last, |cell| cell.slot)
+    let passed =
+        hidden_ending(sight, last, rest).max(if starts_word { rest_of_repeated(sight, last, rest) } else { 0 });
+    rest[..passed].last().map_or(last, |cell| cell.slot)
 }
 
 /// How many hidden cells after a value's last slot end another spelling of it. Text before them would part that.
@@ -105,6 +109,16 @@ pub(super) fn is_repeat(sight: Sight, slot: Slot, rest: Slot) -> bool {
     let is_one_cut =
         |left| history.is_row(left, rest) && cuts(left).any(|op| op != writer && cuts(rest).any(|it| it == op));
     words.len() > 1 && origins_of(sight.view, words.first()).left.is_some_and(is_one_cut)
+}
+
+/// How many hidden cells after a slot are the rest of a cut, if another run wrote that slot to repeat the cut's start. A new
+/// word in its place goes after those, or it would stand inside the sentence that returns.
+fn rest_of_repeated(sight: Sight, last: Slot, cells: &[Cell]) -> usize {
+    let theirs = Sight { run: sight.run_of(last.chain), ..sight };
+    let rest = cells.iter().position(|cell| cell.state != State::Dead);
+    let rest = rest.filter(|&rest| cells[rest].state == State::Returnable && is_repeat(theirs, last, cells[rest].slot));
+    let end = rest.and_then(|rest| end_of_cut(theirs, cells, Some(rest), ' '));
+    end.map_or(0, |end| if cells[end].is_cut { cells.len() } else { end + 1 })
 }
 
 fn own_deleter(sight: Sight, cell: &Cell) -> Option<Op> {
@@ -179,6 +193,8 @@ impl Hop {
 /// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
 pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let (cells, end) = (&window.cells, window.gap.start);
+    let mut near = cells[..window.gap.end].iter().rev().take_while(|cell| cell.state != State::Shown);
+    near.find(|cell| matches!(cell.state, State::Returnable | State::Taken))?;
     let mut typed = typed_cells(sight, window, edit);
     if !cells[..*typed.first()?].iter().any(|cell| cell.shows() && !cell.char.is_whitespace()) && !window.starts_text {
         typed.drain(..=typed.iter().position(|&index| cells[index].char.is_whitespace())?);
@@ -186,9 +202,12 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let &first = typed.first()?;
     let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
     let mut gap = Gap::new(sight, window, start..window.gap.end);
-    gap.is_typed_at = Some(sight.written_at(cells[first].slot));
+    let typed_at = sight.written_at(cells[first].slot);
+    let mut hidden = ends_of_stretches(cells[gap.range.clone()].iter().filter(|cell| cell.state == State::Returnable));
+    gap.has_turned = hidden.any(|cell| sight.may_have_turned_since(cell.slot, cell.marks, typed_at));
+    gap.is_typed_at = Some(typed_at);
     // Typing has its place after words that a revert or an undo has taken away since it began.
-    let went_since = |cell: &Cell| sight.has_turned_since(cell.slot, cell.marks, sight.written_at(cells[first].slot));
+    let went_since = |cell: &Cell| sight.has_turned_since(cell.slot, cell.marks, typed_at);
     let nearest = cells[start..first].iter().rfind(|cell| cell.state == State::Returnable);
     let hider = gap.last_hider().filter(|_| !nearest.is_some_and(went_since))?;
     let text: String = typed.iter().map(|&index| cells[index].char).collect();
@@ -231,9 +250,12 @@ fn typed_cells(sight: Sight, window: &Window, edit: Op) -> Vec<usize> {
     let holds_next = cells.get(window.gap.end).is_some_and(|right| sight.own_claims(right.marks).next().is_some());
     let time = |op: Op| if holds_next { sight.clock(op) } else { sight.turned_at(op) };
     let last_event = |cell: &Cell| {
+        if cell.form != Form::Text {
+            return 0;
+        }
         let touches = sight.touches(cell.slot, cell.marks).into_iter().map(|touch| touch.op);
         let taken = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| cell.state == State::Taken);
-        touches.chain(taken).filter(|_| cell.form == Form::Text).map(time).max().unwrap_or(0)
+        touches.chain(taken).map(time).max().unwrap_or(0)
     };
     let right = cells.get(window.gap.end).filter(|right| right.form == Form::Text);
     let mut since = cells[window.gap.clone()]
@@ -265,7 +287,11 @@ fn typed_cells(sight: Sight, window: &Window, edit: Op) -> Vec<usize> {
 
 impl<'a> Gap<'a> {
     fn new(sight: Sight<'a>, window: &'a Window, range: Range<usize>) -> Self {
-        let shown = |cells: &[Cell]| cells.iter().filter(|cell| cell.shows()).map(|cell| cell.char).collect();
+        let shown = |cells: &[Cell]| {
+            let mut chars = Vec::with_capacity(cells.len());
+            chars.extend(cells.iter().filter(|cell| cell.shows()).map(|cell| cell.char));
+            chars
+        };
         let cells = &window.cells[..];
         let right = cells.get(range.end).filter(|right| (right.state, right.form) == (State::Own, Form::Text));
         let right_written_at = right.map(|right| sight.written_at(right.slot));
@@ -277,6 +303,7 @@ impl<'a> Gap<'a> {
             overwritten: range.clone().rfind(is_overwritten).map(|index| (index, sight.written_at(cells[index].slot))),
             right_written_at,
             is_typed_at: None,
+            has_turned: false,
             before: shown(&cells[..range.start]),
             after: shown(&cells[range.end..]),
             range,
@@ -292,6 +319,9 @@ impl<'a> Gap<'a> {
         let before: Vec<char> = self.before.iter().copied().chain(hidden.map(|cell| cell.char)).collect();
         let sides = [self.range.start.wrapping_sub(1), self.range.end].map(|index| Some(self.cells.get(index)?.slot));
         let (kind, follows_hidden) = (Kind::of(&before, text), before.len() > self.before.len());
+        // A space at the end of a line begins no sentence that follows, also after a hidden space.
+        let adds_sentence = kind == Kind::Starts && text.starts_with(' ') && self.ends_line();
+        let kind = if adds_sentence { Kind::Whole(Grain::Sentence) } else { kind };
         let chosen = among_markers(self.sight, Choice { origins, kind, follows_hidden, sides });
         // Whatever others add to a word at the same time sorts first: their next key, or an ending if this is none.
         let is_ending = self.joins(text).0 || self.joins(&format!("{text:.1}0")).0;
@@ -336,7 +366,7 @@ impl<'a> Gap<'a> {
         let (sight, Cell { state, marks, slot, .. }) = (self.sight, self.cells[index]);
         // Typing has its place among the words that a revert or an undo has taken away since it began.
         let went_since = |typed_at| sight.has_turned_since(slot, marks, typed_at);
-        (state == State::Returnable && !self.is_typed_at.is_some_and(went_since))
+        (state == State::Returnable && !(self.has_turned && self.is_typed_at.is_some_and(went_since)))
             || (state == State::Taken && self.went_for_later_words(index))
     }
 
@@ -347,7 +377,7 @@ impl<'a> Gap<'a> {
     /// The last edit of another run that wrote or deleted some of the text that could return.
     fn last_hider(&self) -> Option<Op> {
         let cells = self.returnable(self.range.clone()).map(|index| &self.cells[index]);
-        let touches = cells.flat_map(|cell| self.sight.touches(cell.slot, cell.marks));
+        let touches = ends_of_stretches(cells).flat_map(|cell| self.sight.touches(cell.slot, cell.marks));
         touches.map(|touch| touch.op).max_by(|a, b| self.sight.view.history.by_age(a, b))
     }
 
@@ -379,16 +409,50 @@ impl<'a> Gap<'a> {
         })
     }
 
-    /// Whether another run's last key is one of a row that has erased the blank at the end of the gap.
+    /// The cell of the gap that another run has erased last, and the key, if that run has made no edit since.
+    fn colleagues_backspace(&self) -> Option<(usize, Op)> {
+        let sight = self.sight;
+        let erasures = self.range.clone().filter(|&index| self.cells[index].form == Form::Text).flat_map(|index| {
+            let keys = sight.markers(self.cells[index].marks, self.cells[index].slot.n, MarkKind::Delete);
+            keys.filter(|&key| !sight.is_own(key.chain) && sight.is_erasure(key)).map(move |key| (index, key))
+        });
+        erasures.max_by(|a, b| sight.view.history.by_age(&a.1, &b.1)).filter(|&(_, key)| sight.is_last_edit(key))
+    }
+
+    /// The cell after the end of the word before the gap, if a colleague is erasing that. An ending would be there had it
+    /// raced their keys, and they may type the same letters again.
+    fn past_letters_being_erased(&self) -> Option<usize> {
+        let (sight, cells, left) = (self.sight, self.cells, self.range.start.checked_sub(1)?);
+        let is_row = |left: usize, right: usize| {
+            [left, right].iter().all(|&it| is_letter(cells[it].char))
+                && sight.view.history.is_row(cells[left].slot, cells[right].slot)
+        };
+        let mut text = self.range.clone().filter(|&index| cells[index].form == Form::Text);
+        let first = text.next().filter(|&first| cells[left].state == State::Shown && is_row(left, first))?;
+        let (_, key) = self.colleagues_backspace().filter(|&(index, _)| index == first)?;
+        let is_theirs = |index: usize| {
+            let mut erasers = sight.markers(cells[index].marks, cells[index].slot.n, MarkKind::Delete);
+            erasers.any(|op| sight.run_of(op.chain) == sight.run_of(key.chain))
+        };
+        let mut last = first;
+        while let Some(next) = text.next().filter(|&next| is_row(last, next) && is_theirs(next)) {
+            last = next;
+        }
+        (!cells[last].is_cut && text.all(|index| cells[index].state != State::Taken)).then_some(last + 1)
+    }
+
+    /// Whether such a key is one of a row that began with a blank.
     fn is_erasing_through(&self, key: Op) -> bool {
         let (sight, left) = (self.sight, self.cells[..self.range.start].last());
-        let is_erased = |cell: &&Cell| {
+        let mut later = key;
+        let is_of_row = |cell: &&Cell| {
             let mut erasures = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete);
-            cell.form == Form::Text && erasures.any(|op| sight.run_of(op.chain) == sight.run_of(key.chain))
+            let own =
+                erasures.find(|&op| sight.run_of(op.chain) == sight.run_of(key.chain) && sight.are_one_cut(later, op));
+            own.inspect(|&op| later = op).is_some() && cell.form == Form::Text
         };
         left.is_some_and(|left| left.state == State::Shown)
-            && self.cells[self.range.clone()].iter().rfind(is_erased).is_some_and(|last| last.char == ' ')
-            && sight.is_last_edit(key)
+            && self.cells[self.range.clone()].iter().filter(is_of_row).last().is_some_and(|last| last.char == ' ')
     }
 
     /// The cell after the letters that another run has erased from the end of its word before the gap. A Ctrl-Z returns them.
@@ -443,6 +507,7 @@ impl<'a> Gap<'a> {
     /// When this run deleted a cell whose place new text takes, which is after it typed what is before the gap.
     fn replaced_at(&self, index: usize) -> Option<u32> {
         let (sight, cell) = (self.sight, &self.cells[index]);
+        (cell.form == Form::Text && matches!(cell.state, State::Taken | State::Dead)).then_some(())?;
         let left = self.range.start.checked_sub(1).map(|left| &self.cells[left]);
         let left = left.filter(|left| (left.state, left.form) == (State::Own, Form::Text));
         let deletes = |op: Op| {
@@ -460,9 +525,9 @@ impl<'a> Gap<'a> {
                 && !self.went_for_later_words(index)
                 && self.joins(cell.char.encode_utf8(&mut [0; 4])) == (false, false)
         };
-        let counts = (cell.state == State::Taken && !self.is_returnable(index)) || stood_alone();
-        let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| counts && deletes(op));
-        deleters.map(|op| sight.clock(op)).max()
+        let counts = || (cell.state == State::Taken && !self.is_returnable(index)) || stood_alone();
+        let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| deletes(op));
+        deleters.map(|op| sight.clock(op)).max().filter(|_| counts())
     }
 
     /// An agent that has cut some text may begin by writing its first words again. Those go after the words that they
@@ -518,15 +583,21 @@ impl<'a> Gap<'a> {
         if cut.zip(left).is_some_and(|(cut, left)| is_ending(self.sight, left, cut.char, text)) {
             return start;
         }
+        if let Some(place) = joins_left.then(|| self.past_letters_being_erased()).flatten() {
+            return place;
+        }
         let first_taken = || (start..end).find(|&index| replaced_at(index).is_some());
-        let is_of_next = || joins_right || first_taken() > self.returnable(start..end).next_back();
+        // The word before a colleague's backspace is on its way out, and new text belongs with the next.
+        let is_of_next = || {
+            let (index, key) = self.colleagues_backspace()?;
+            ((joins_right || first_taken() > Some(index)) && self.is_erasing_through(key)).then_some(())
+        };
         let has_cut =
             || (start..end).any(|index| self.cells[index].state == State::Taken && replaced_at(index).is_some());
         let side = match self.last_hider() {
             None => start,
             Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
-            // The word before a colleague's backspace is on its way out, and new text belongs with the next.
-            Some(hider) if is_of_next() && self.sight.is_erasure(hider) && self.is_erasing_through(hider) => end,
+            Some(_) if is_of_next().is_some() => end,
             Some(_) if (joins_left || (text.len() == 1 && !has_cut())) && self.is_overtaken() => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
@@ -554,7 +625,8 @@ impl<'a> Gap<'a> {
                 match replaced.max_by_key(|&(_, index)| index) {
                     Some((_, replaced)) => replaced,
                     None if goes_on => start,
-                    None if self.follows_erased_word(text) => end,
+                    None if text.starts_with(is_line_end) && self.ends_line() => self.after_a_word(&head),
+                    None if self.follows_erased_word(text) => self.end_of_line(),
                     None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head, text),
                     None => self.after_a_word(&head),
                 }
@@ -567,7 +639,9 @@ impl<'a> Gap<'a> {
             // The run's own stop goes with the words that it erased.
             let is_erased = |&next: &usize| self.cells[next].state == State::Dead && Some(next) <= cut_end;
             let last = (last + 1..to).take_while(is_erased).last().unwrap_or(last);
-            last + 1 + hidden_ending(self.sight, self.cells[last].slot, &self.cells[last + 1..end])
+            let (slot, rest) = (self.cells[last].slot, &self.cells[last + 1..end]);
+            let repeated = if joins_left { 0 } else { rest_of_repeated(self.sight, slot, rest) };
+            last + 1 + hidden_ending(self.sight, slot, rest).max(repeated)
         };
         let free = || match (joins_left, joins_right) {
             (true, _) => from,
@@ -578,6 +652,16 @@ impl<'a> Gap<'a> {
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
         if is_unsure { end } else { self.out_of_word(place) }
+    }
+
+    /// Whether the gap is at the end of a line that has words. A new line there follows the hidden ones too.
+    fn ends_line(&self) -> bool {
+        self.before.last().is_some_and(|&c| !is_line_end(c)) && self.after.first().is_none_or(|&c| is_line_end(c))
+    }
+
+    /// The first hidden line end in the gap, or else the end of that.
+    fn end_of_line(&self) -> usize {
+        self.returnable(self.range.clone()).find(|&index| is_line_end(self.cells[index].char)).unwrap_or(self.range.end)
     }
 
     /// Whether `text` is a space after a space. It is then meant to follow the word that a colleague has just erased there.
@@ -650,7 +734,7 @@ impl<'a> Gap<'a> {
     fn after_a_word(&self, head: &[char]) -> usize {
         let (mut place, end) = (self.range.start, self.range.end);
         if head.first().is_some_and(|&c| is_line_end(c)) {
-            return self.returnable(place..end).find(|&index| is_line_end(self.cells[index].char)).unwrap_or(end);
+            return self.end_of_line();
         }
         let belongs = |&first: &usize| {
             let hidden = self.returnable(first..end).take(VALUE_CONTEXT).map(|index| self.cells[index].char);

@@ -10,6 +10,7 @@ use super::claim::{Claim, OpList, in_agreed_order};
 use super::halves::deleted;
 use super::sight::{LONGEST_WORD, NOBODY, State, in_order};
 use super::site::{Part, Reach, Site};
+use crate::change::Role;
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
 use crate::local::{Aside, Effect, Link, Op, Slot};
 
@@ -95,8 +96,23 @@ impl<'a> Site<'a> {
         let shown = self.new_parts().filter(|part| part.state.shows() && self.has_letters(part));
         let held =
             shown.flat_map(|part| self.holders(part)).filter(|&op| sight.is_own(op.chain) && self.was_known_to(op));
+        // A hold that is for good takes in no word that the run is still typing.
+        let (passing, lasting): (OpList, OpList) = held.partition(|&op| self.is_passing_key(op));
+        let is_for_good = passing.is_empty() || !lasting.is_empty() || self.has_lost_a_word();
+        let held = if is_for_good { lasting } else { passing }.into_iter();
         let held_at = held.chain(self.changed_by).map(|op| sight.clock(op)).filter(|&time| time > self.since);
         held_at.chain(overwritten.map(|it| it.time)).max()
+    }
+
+    fn has_lost_a_word(&self) -> bool {
+        self.new_parts().any(|part| part.state == State::Taken && self.has_letters(part))
+    }
+
+    /// Whether a claim yields to the end of a word that the run is typing key by key.
+    fn is_passing_key(&self, claim: Op) -> bool {
+        let history = self.sight.view.history;
+        let is_key = |key: Op| self.sight.run_of(key.chain) == self.run && history.written(key.into()).len() == 1;
+        matches!(history.effects(claim).last(), Some(&Effect::Op(Link::Unless, key)) if is_key(key))
     }
 
     fn judge(&self, claim: &mut Claim, has_cut: bool, overwritten: Option<Overwritten>, is_changed: bool) {
@@ -130,6 +146,7 @@ impl<'a> Site<'a> {
 
     /// Covers some parts, and the hidden letters that other spellings of their values have. Those must not return alone.
     fn cover<'b>(&self, claim: &mut Claim, parts: impl Iterator<Item = &'b Part>) {
+        let parts = parts.filter(|part| !self.is_held_elsewhere(part));
         let (view, parts) = (self.sight.view, Vec::from_iter(parts.map(|part| part.stretch.slots)));
         let (covered, mut passed) = (OpSet::of_slots(parts.iter().copied()), Vec::new());
         let letters = |edge: Slot, forward: bool| -> Vec<Slot> {
@@ -137,9 +154,9 @@ impl<'a> Site<'a> {
             let beside = view.stretches(from, forward, NOBODY).take_while(|it| !it.visible && it.form != Form::Marker);
             let beside = beside.flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.form)));
             let beside = beside.take(LONGEST_WORD).filter(|&(_, form)| form == Form::Text).map(|(slot, _)| slot);
-            let belongs =
-                |&slot: &Slot| !view.history.char(slot).is_whitespace() && self.sight.is_spelt_with(edge, slot);
-            beside.take_while(|&slot| !covered.wrote(slot)).take_while(belongs).collect()
+            // Letters of a third spelling may lie between.
+            let word = beside.take_while(|&slot| !covered.wrote(slot) && !view.history.char(slot).is_whitespace());
+            word.filter(|&slot| self.sight.is_spelt_with(edge, slot)).collect()
         };
         for slots in parts {
             let before = letters(slots.first(), false).into_iter().rev();
@@ -225,6 +242,9 @@ impl<'a> Site<'a> {
                 claim.keep_once(sight, slot);
             }
         }
+        if self.new_parts().all(|part| !part.is_written()) {
+            claim.restored = claim.kept().filter(|&slot| self.is_third_runs(slot)).collect();
+        }
         self.inherit(claim);
         // The run's own claims held words in place for it, and now they are held for this one.
         for op in claim.inherits.clone().into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)) {
@@ -247,6 +267,27 @@ impl<'a> Site<'a> {
             |&cut: &Op| sight.is_own(cut.chain) && !is_key(cut) && !history.is_aside(cut) && !sight.is_last_edit(cut);
         let cuts = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
         claim.needs.extend(cuts.filter(is_apart).max_by(|a, b| history.by_age(a, b)));
+    }
+
+    /// Whether a slot is there only by its writing, and that is another run's edit which a reviewer could take back.
+    fn is_third_runs(&self, slot: Slot) -> bool {
+        let (sight, writer) = (self.sight, self.sight.view.history.writer(slot));
+        let run = sight.run_of(writer.chain);
+        let mut keeps = sight.markers(sight.marks_of(slot), slot.n, MarkKind::Keep);
+        run != self.run
+            && sight.view.history.run(run).opening.role == Role::Edits
+            && sight.view.standing(writer) == Standing::InEffect
+            && !keeps.any(|op| !sight.is_own(op.chain) && sight.is_claim(op, Aside::Value))
+    }
+
+    /// Whether a third run holds a hidden part, so that it would show whichever way the site's run stands.
+    fn is_held_elsewhere(&self, part: &Part) -> bool {
+        let (sight, Stretch { slots, marks, .. }) = (self.sight, part.stretch);
+        let holders = sight.markers(marks, slots.start, MarkKind::Keep).map(|op| sight.run_of(op.chain));
+        holders.filter(|&run| run != self.run && run != sight.run).any(|holder| {
+            let counts = |op: Op| [holder, self.run].contains(&sight.run_of(op.chain));
+            sight.view.shows_if(slots.first(), marks, |kind, op| counts(op) && sight.view.acts(kind, op))
+        })
     }
 
     /// The key to whose veto all of this run's claims on the site's values yield, if there is one.
@@ -276,9 +317,16 @@ impl<'a> Site<'a> {
                 stood.map(|slot| history.char(slot)).find(|&c| is_stop(c) || is_letter(c))
             };
             let Some((first, last)) = slots().next().zip(slots().next_back()) else { return false };
+            // A Ctrl-Z that raced the cut may have taken the stop with the last word.
+            let is_withdrawn = |slot: Slot| view.standing(history.writer(slot)) == Standing::Withdrawn;
+            let after = sight.walk(view.point_after(last.last()), true);
+            let after = after.take_while(|&(_, breaks)| is_withdrawn(last.last()) && breaks <= NEAR_BREAKS);
+            let withdrawn = after.map(|(it, _)| it.slots.first()).find(|&next| history.is_row(last.last(), next));
+            let ends = |c: char| is_stop(c) && !is_line_end(c);
             values(&text).nth(3).is_some()
                 && beside(view.point_before(first.first()), false).is_none_or(is_stop)
-                && beside(view.point_after(last.last()), true).is_some_and(|c| is_stop(c) && !is_line_end(c))
+                && (beside(view.point_after(last.last()), true).is_some_and(ends)
+                    || withdrawn.is_some_and(|next| ends(history.char(next))))
         })
     }
 
@@ -290,7 +338,10 @@ impl<'a> Site<'a> {
         let (new, text) = (self.spell(self.new_parts(), old.len()), old.iter().map(char).collect::<Vec<_>>());
         let same = values(&text).zip(values(&new)).take_while(|(a, b)| a == b && text[..a.end] == new[..a.end]);
         let goes_on = self.parts.iter().skip_while(|part| !part.is_new()).any(Part::is_old);
-        old.truncate(same.last().filter(|_| goes_on).map_or(0, |(word, _)| word.end));
+        let len = same.last().filter(|_| goes_on).map_or(0, |(word, _)| word.end);
+        // Words that are all overwritten have nothing in their place.
+        let mut repeat = self.new_parts().flat_map(|part| part.stretch.slots.each().map(|_| part.state)).take(len);
+        old.truncate(if repeat.any(State::shows) { len } else { 0 });
         old
     }
 
@@ -305,7 +356,7 @@ impl<'a> Site<'a> {
         // Not those of later words that stand apart from it.
         let (history, last) = (sight.view.history, self.last_touch());
         ops.retain(|op| {
-            let words = history.written(Op { seq: history.whole_edits((*op).into()).start, ..*op }.into());
+            let words = history.written(history.edit_of(*op).into());
             words.is_empty() || Some(sight.written_at(words.first())) <= last || !sight.shows(words.first())
         });
         in_agreed_order(sight, &mut ops);
@@ -489,7 +540,7 @@ impl<'a> Site<'a> {
         // Words that had gone before the original did were never its sides.
         let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max();
         let since = self.shown_since().max(went_at.unwrap_or(0));
-        if self.is_part_of_hidden_value() {
+        if self.is_part_of_hidden_value() || self.has_rival() {
             return false;
         }
         let mut sides = [false, true].map(|forward| self.side(forward, since, true).peekable());
@@ -551,6 +602,20 @@ impl<'a> Site<'a> {
         // Two runs that each took one neighbour, of words or of a whole sentence, have left the place between those.
         let own = deleters.iter().filter(|op| self.sight.is_own(op.chain)).count();
         own > 0 && (at_edge[0] != at_edge[1] || own == deleters.len())
+    }
+
+    /// Whether a third run's word shows here that overwrote the same word as the site's run. The two stand side by side.
+    fn has_rival(&self) -> bool {
+        let (sight, run) = (self.sight, |op: Op| self.sight.run_of(op.chain));
+        let cut = self.parts.iter().filter(|part| part.touch.is_some_and(|it| !it.wrote));
+        let rivals = Vec::from_iter(cut.flat_map(|part| self.deleters(part.stretch.slots.first())).map(run));
+        self.parts.iter().any(|part| {
+            let writer = sight.run_of(part.stretch.slots.chain);
+            part.state.shows()
+                && ![self.run, sight.run].contains(&writer)
+                && rivals.contains(&writer)
+                && self.has_letters(part)
+        })
     }
 
     /// Whether the original is letters of a value whose others nobody has deleted. Those would return without them.

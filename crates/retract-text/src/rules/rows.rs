@@ -5,7 +5,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use retract_prose::{VALUE_CONTEXT, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
+use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::cuts::can_move;
@@ -13,6 +14,7 @@ use super::gaps::{origins_after, origins_of, slot_before};
 use super::halves::{deleted, is_movable};
 use super::sight::{NOBODY, Sight, State, in_order};
 use super::window::{Cell, Window};
+use crate::AuthorKind;
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View, would_touch};
 use crate::draft::Draft;
@@ -44,7 +46,7 @@ pub(super) struct Caret {
 
 impl Sight<'_> {
     /// The first and the last slot that an edit deleted.
-    fn cut_ends(&self, edit: Op) -> Option<[Slot; 2]> {
+    pub fn cut_ends(&self, edit: Op) -> Option<[Slot; 2]> {
         let mut ends = None::<[Slot; 2]>;
         self.view.history.chain(edit.chain).each_effect(edit.seq..edit.seq + 1, |_, effect| {
             ends = deleted(&effect).map(|slots| [ends.map_or(slots.first(), |it| it[0]), slots.last()]).or(ends);
@@ -55,6 +57,13 @@ impl Sight<'_> {
     /// Where an edit's text stands now, or if it has none, what it deleted.
     fn place_of(&self, edit: Op) -> Option<Range<u32>> {
         let written = self.view.history.written(edit.into());
+        if written.len() == 1 {
+            let point = self.view.point_before(written.first());
+            let (fragment, at) = (self.view.fragment(point.at), || self.view.offset_of(point).chars);
+            if fragment.marks() == 0 {
+                return Some(at()).map(|at| at..at + u32::from(fragment.visible()));
+            }
+        }
         let [first, last] = match written.is_empty() {
             true => self.cut_ends(edit)?,
             false => [written.first(), written.last()].map(|slot| self.view.after_hops(slot)),
@@ -91,7 +100,8 @@ impl Sight<'_> {
                 || self.has_lost_its_word(key)
                 || self.has_lost_its_sides(key)
                 || written.each().rev().take(MOST_KEYS).any(is_changed)
-                || self.cut_ends(row.first).is_some_and(|ends| ends.into_iter().any(is_news))
+                || self.deletes_any(row.first, is_news)
+                || self.were_apart(key, row.first)
             {
                 break;
             }
@@ -107,6 +117,32 @@ impl Sight<'_> {
             row = Row { first: key, start: row.start.min(place.start), name, ..row };
         }
         row
+    }
+
+    /// Whether an edit has deleted a stretch that starts or ends with such a slot.
+    fn deletes_any(&self, edit: Op, is_such: impl Fn(Slot) -> bool) -> bool {
+        let mut found = false;
+        self.view.history.chain(edit.chain).each_effect(edit.seq..edit.seq + 1, |_, effect| {
+            found = found || deleted(&effect).is_some_and(|slots| is_such(slots.first()) || is_such(slots.last()));
+        });
+        found
+    }
+
+    /// Whether text stood between a `key` and what the `next` erased, and only later backspaces have made the two meet.
+    fn were_apart(&self, key: Op, next: Op) -> bool {
+        let (history, written) = (self.view.history, self.view.history.written(key.into()));
+        let Some([erased, _]) = self.is_erasure(next).then(|| self.cut_ends(next)).flatten() else { return false };
+        let end = if written.is_empty() { self.cut_ends(key).map(|[_, last]| last) } else { Some(written.last()) };
+        let Some(end) = end.filter(|&end| end != erased && !history.is_row(erased, end)) else { return false };
+        let went_later = |slot: Slot| {
+            let mut erasures = self.markers(self.marks_of(slot), slot.n, MarkKind::Delete);
+            erasures.any(|op| self.is_own(op.chain) && self.clock(op) > self.clock(next))
+        };
+        let gap = || {
+            let hidden = self.view.stretches(self.view.point_after(end), true, NOBODY).take_while(|it| !it.visible);
+            hidden.flat_map(|it| it.slots.each()).take(MOST_KEYS)
+        };
+        gap().position(|slot| slot == erased).is_some_and(|between| gap().take(between).any(went_later))
     }
 
     /// Whether a key erased inside a word that someone else has since replaced. Its caret is gone with that.
@@ -133,7 +169,7 @@ impl Sight<'_> {
     }
 
     /// A run's operations from one back to an earlier one.
-    fn ops_back(&self, last: Op, first: Op) -> impl Iterator<Item = Op> + Clone {
+    pub fn ops_back(&self, last: Op, first: Op) -> impl Iterator<Item = Op> + Clone {
         std::iter::successors(Some(last), move |&op| self.view.history.prev(op).filter(|_| op != first))
     }
 
@@ -170,21 +206,25 @@ impl Sight<'_> {
                 self.ops_back(edit, row.first).filter(|&op| self.is_claim(op, Aside::Value)).last().unwrap_or(edit)
             }
         };
-        self.clock(Op { seq: history.whole_edits(first.into()).start, ..first })
+        self.clock(history.edit_of(first))
     }
 
     /// When this run finished the word that it was typing or erasing in a window at some `time`, before its present `row`.
     pub fn end_of_word(&self, window: &Window, mut time: u32, row: Row) -> u32 {
         let since = time + 1..self.clock(row.first);
-        let mut keys = Vec::new();
+        let mut keys = Vec::with_capacity(window.cells.len());
         for cell in window.cells.iter().filter(|cell| cell.form == Form::Text && !since.is_empty()) {
             let erased = self.markers(cell.marks, cell.slot.n, MarkKind::Delete).map(|key| (key, false));
-            let all = erased.chain([(self.view.history.writer(cell.slot), true)]);
-            let own = all.filter(|&(key, _)| self.is_own(key.chain) && since.contains(&self.clock(key)));
-            keys.extend(own.map(|(key, types)| (key, types, cell.char.is_whitespace())));
+            let wrote = self.is_own(cell.slot.chain).then(|| (self.view.history.writer(cell.slot), true));
+            for (key, types) in erased.chain(wrote).filter(|(key, _)| self.is_own(key.chain)) {
+                let clock = self.clock(key);
+                if since.contains(&clock) {
+                    keys.push((clock, key, types, cell.char.is_whitespace()));
+                }
+            }
         }
-        keys.sort_by(|a, b| self.view.history.by_age(&a.0, &b.0));
-        for (key, types, is_blank) in keys.into_iter().filter(|it| !self.view.history.is_aside(it.0)) {
+        keys.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| self.view.history.by_age(&a.1, &b.1)));
+        for (_, key, types, is_blank) in keys.into_iter().filter(|it| !self.view.history.is_aside(it.1)) {
             if (is_blank && !types) || key_before(self.view, key).is_none_or(|before| self.clock(before) > time) {
                 break;
             }
@@ -247,16 +287,24 @@ impl Sight<'_> {
 
     /// Whether the text before one offset would make a value with the text after another.
     fn join(&self, before: u32, after: u32) -> bool {
-        let read = |offset, forward| self.shown_from(offset, forward).take(VALUE_CONTEXT).map(|(c, ..)| c);
-        let mut left: Vec<char> = read(before, false).collect();
+        let mut left = self.read(before, false, VALUE_CONTEXT);
         left.reverse();
-        joins(&left, &read(after, true).collect::<Vec<_>>())
+        joins(&left, &self.read(after, true, VALUE_CONTEXT))
     }
 
     /// Whether an edit is its run's last, so that the next key may be on its way.
     pub fn is_last_edit(&self, edit: Op) -> bool {
         let run = self.run_of(edit.chain);
         self.view.history.run(run).opening.role == Role::Edits && self.edit_up_to(self.view.tip(run)) == Some(edit)
+    }
+
+    /// The key that typed a slot, if it is another person's last and did nothing else.
+    pub fn possible_slip(&self, slot: Slot) -> Option<Op> {
+        let (history, key) = (self.view.history, self.view.history.writer(slot));
+        let is_key = history.written(key.into()).len() == 1 && !history.is_aside(key) && !self.deletes(key);
+        let is_colleagues =
+            !self.is_own(key.chain) && history.run_of(key.chain).opening.signature.kind != AuthorKind::Agent;
+        (is_key && is_colleagues && self.is_last_edit(key) && !self.view.is_vetoed(history, key)).then_some(key)
     }
 
     /// Whether another run's last key typed the first of some cells, or erased the text after that.
@@ -298,10 +346,12 @@ pub(super) fn parts_value(sight: Sight, window: &Window, edit: Op, written: &Ran
     let Some(key) = key.filter(|_| erased.is_none() || sight.is_erasure(edit)) else { return false };
     let (before, after) = cells.split_at(key + usize::from(erased.is_some()));
     let is_older = |cell: &&Cell| own.overlap(cell.slot.into()) == 0;
-    let spell = |cells: &[Cell]| -> Vec<char> {
-        cells.iter().filter(is_older).filter(|it| it.shows() || Some(it.slot) == erased).map(|it| it.char).collect()
+    let spell = |cells: &mut dyn Iterator<Item = &Cell>| {
+        let text = cells.filter(|it| it.shows() || Some(it.slot) == erased).filter(is_older);
+        SmallVec::<[char; VALUE_CONTEXT]>::from_iter(text.map(|it| it.char).take(VALUE_CONTEXT))
     };
-    let (left, right) = (spell(before), spell(after));
+    let (mut left, right) = (spell(&mut before.iter().rev()), spell(&mut after.iter()));
+    left.reverse();
     let is_joined = joins(&left, &right);
     // A colleague may have erased the word that it was typed against.
     let was_one = is_joined
@@ -318,14 +368,17 @@ pub(super) fn parts_value(sight: Sight, window: &Window, edit: Op, written: &Ran
     was_one && (written.start..=written.end).any(parts)
 }
 
+/// The claims that a veto of a key would end.
+pub(super) fn yielding(sight: Sight, key: Op) -> OpList {
+    let history = sight.view.history;
+    history.needing(key.into()).filter(|&op| history.effects(op).contains(&Effect::Op(Link::Unless, key))).collect()
+}
+
 /// Ends the passing claims of such an edit, which has left its `caret` at an offset. Returns those that the page relies on.
 pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> OpList {
-    let (sight, history) = (draft.sight(), draft.view().history);
+    let sight = draft.sight();
     let name = sight.name_of(row).filter(|&name| name != edit);
-    let yielding = name.into_iter().flat_map(|name| {
-        history.needing(name.into()).filter(move |&op| history.effects(op).contains(&Effect::Op(Link::Unless, name)))
-    });
-    let (theirs, own): (OpList, _) = (yielding.collect(), own_claims(sight, edit, row, caret));
+    let (theirs, own) = (name.map(|it| yielding(sight, it)).unwrap_or_default(), own_claims(sight, edit, row, caret));
     let mut ended = Claim::new(Aside::Value);
     ended.replaces = own.iter().chain(&theirs).copied().collect();
     ended.replaces.retain(|op| matches!(sight.view.standing(*op), Standing::InEffect | Standing::Reverted));
@@ -340,6 +393,54 @@ pub(super) fn end_passing(draft: &mut Draft, edit: Op, row: Row, caret: u32) -> 
         draft.write(&Operation::soft_space(origins_after(draft.view(), before, true)));
     }
     outgrown
+}
+
+/// Ends what colleagues have claimed for the sake of a slip alone, which an `edit` has erased.
+pub(super) fn end_with_slip(draft: &mut Draft, edit: Op) {
+    let (sight, history) = (draft.sight(), draft.view().history);
+    let erased = sight.is_erasure(edit).then(|| sight.cut_ends(edit)).flatten().filter(|it| sight.is_own(it[0].chain));
+    let Some((slip, key)) = erased.map(|[slot, _]| (slot, history.writer(slot))) else { return };
+    let mut claims = yielding(sight, key);
+    claims.retain(|op| matches!(sight.view.standing(*op), Standing::InEffect | Standing::Reverted));
+    let is_for_slip = |&op: &Op| sight.kept(op).eq([slip.into()]);
+    if claims.is_empty() || !claims.iter().all(is_for_slip) {
+        return;
+    }
+    let mut ended = Claim::new(Aside::Value);
+    ended.replaces = claims;
+    draft.claim([ended]);
+    if std::mem::take(&mut draft.relied_on).is_empty() {
+        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Vetoes, key)]));
+    }
+}
+
+/// The holds that came only of a row's joining two words, which the blank that it has `written` parts again, if a revert or an
+/// undo came between. No key finds their site now, so nothing else would end them.
+pub(super) fn unreached_holds(sight: Sight, written: &Range<u32>) -> OpList {
+    let history = sight.view.history;
+    let letter = |offset, forward| {
+        let next = sight.shown_from(offset, forward).next();
+        next.filter(|&(c, slot, _)| is_letter(c) && !sight.is_own(slot.chain)).map(|(_, slot, _)| slot)
+    };
+    let Some((left, right)) = letter(written.start, false).zip(letter(written.end, true)) else { return OpList::new() };
+    let keeps_both =
+        |claim: Op| [left, right].iter().all(|&it| sight.kept(claim).any(|slots| slots.overlap(it.into()) > 0));
+    let is_changed = |slots| {
+        let mut claims = sight.view.stretches_in(slots, NOBODY).flat_map(|it| sight.own_claims(it.marks));
+        claims.any(|op| sight.is_claim(op, Aside::Value))
+    };
+    let is_unreached = |&hold: &Op| {
+        let with_it = || history.change_of(hold).map(|lv| history.graph.op(lv));
+        let is_ended_hold =
+            |it: &Effect| matches!(*it, Effect::Op(Link::Release, op) if sight.is_claim(op, Aside::Replacement));
+        sight.is_claim(hold, Aside::Replacement)
+            && sight.has_turned_since(left, sight.marks_of(left), sight.clock(hold))
+            && keeps_both(hold)
+            && with_it().any(|op| sight.is_claim(op, Aside::Value) && keeps_both(op))
+            && !with_it().flat_map(|op| history.effects(op)).any(is_ended_hold)
+            && !sight.kept(hold).any(is_changed)
+    };
+    sight.own_claims(sight.marks_of(left)).filter(|_| written.len() == 1).filter(is_unreached).collect()
 }
 
 /// Leaves those to a change of their own, with the holds that have come with them since and those that the `edit` has written for their sake.
@@ -410,7 +511,7 @@ pub(crate) fn key_before(view: View, op: Op) -> Option<Op> {
         _ if sight.is_erasure(edit) => Some((false, sight.cut_ends(edit)?[0])),
         written => (written.len() == 1).then(|| (true, written.first())),
     };
-    let edit_of = |op: Op| Op { seq: history.whole_edits(op.into()).start, ..op };
+    let edit_of = |op: Op| history.edit_of(op);
     let key = Some(edit_of(op)).filter(|key| history.chain(key.chain).edits_text)?;
     let (this, before) = (single(key).filter(|it| !it.0 || !sight.deletes(key))?, sight.edit_before(key)?);
     let left = |slot: Slot| origins_of(view, slot).left;

@@ -83,14 +83,6 @@ pub(super) fn end_of_section(sight: Sight, range: &Range<u32>, last: Slot) -> Op
     own.last().filter(|_| top <= Rank::Title || own.iter().any(|it| !it.is_blank)).map(|it| it.end)
 }
 
-/// For a new line that could not be turned, after a space that ends a line: the place behind that line's hidden last words.
-fn after_hidden_ending(sight: Sight, offset: u32) -> Option<Origins> {
-    let [left, right] = [false, true].map(|forward| sight.shown_from(offset, forward).next().map(|(c, ..)| c));
-    (left == Some(' ') && right.is_none_or(is_line_end)).then_some(())?;
-    let text = hidden(sight, sight.gap_start(offset), true, MOST_HIDDEN).filter(|it| it.state == State::Returnable);
-    Some(origins_after(sight.view, Some(text.take_while(|it| !is_line_end(it.char)).last()?.slot), false))
-}
-
 /// The marker that ends a moved section or clause that new lines are part of. An Enter has no
 /// rank yet, and is taken to begin a line like the one before its offset.
 fn end_of_parent(sight: Sight, ranks: &Ranks, markers: &[Marker], rank: Option<Rank>, offset: u32) -> Option<Slot> {
@@ -147,7 +139,7 @@ impl Draft<'_> {
         let sight = self.sight();
         if !starts_line(sight, offset) {
             text.starts_with(is_line_end).then_some(())?;
-            return after_open_end(sight, offset, text).or_else(|| after_hidden_ending(sight, offset));
+            return after_open_end(sight, offset, text);
         }
         let end = sight.view.slot_at(offset.checked_sub(1)?).0;
         // A new last line follows its Enter, whatever is hidden beyond.

@@ -166,36 +166,43 @@ impl<'a> Sight<'a> {
     /// Another run's last word on a slot: that it deleted it, or else that it wrote it.
     pub fn touch(&self, slot: Slot, marks: MarkList, run: RunIx) -> Option<Touch> {
         let deleters = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete);
-        self.touch_among(slot, run, deleters.filter(|op| self.run_of(op.chain) == run))
+        let deletions = deleters.filter(|op| self.run_of(op.chain) == run).filter_map(|op| self.touch_by(op, false));
+        let wrote = || (self.run_of(slot.chain) == run).then(|| self.touch_by(self.view.history.writer(slot), true))?;
+        deletions.reduce(|one, other| self.weightier(one, other)).or_else(wrote)
     }
 
-    /// The same, given that run's deletions of the slot.
-    fn touch_among(&self, slot: Slot, run: RunIx, deletions: impl Iterator<Item = Op>) -> Option<Touch> {
-        let touch =
-            |op: Op, wrote: bool| {
-                let standing = self.view.standing(op);
-                let shows_it = wrote == (standing == Standing::InEffect);
-                (standing == Standing::Reverted || (standing == Standing::InEffect && run != self.run))
-                    .then_some(Touch { op, run, wrote, shows_it })
-            };
-        // Of two deletions, one that hides the slot counts, and then the later.
-        deletions
-            .filter_map(|op| touch(op, false))
-            .max_by(|a, b| b.shows_it.cmp(&a.shows_it).then_with(|| self.view.history.by_age(&a.op, &b.op)))
-            .or_else(|| (self.run_of(slot.chain) == run).then(|| touch(self.view.history.writer(slot), true))?)
+    /// The touch of an operation that `wrote` a slot, or else deleted it, if that counts.
+    #[inline]
+    fn touch_by(&self, op: Op, wrote: bool) -> Option<Touch> {
+        let (standing, run) = (self.view.standing(op), self.run_of(op.chain));
+        let counts = standing == Standing::Reverted || (standing == Standing::InEffect && run != self.run);
+        counts.then_some(Touch { op, run, wrote, shows_it: wrote == (standing == Standing::InEffect) })
+    }
+
+    /// Of two deletions, one that hides the slot counts, and then the later.
+    fn weightier(&self, one: Touch, other: Touch) -> Touch {
+        let order =
+            |a: &Touch, b: &Touch| b.shows_it.cmp(&a.shows_it).then_with(|| self.view.history.by_age(&a.op, &b.op));
+        std::cmp::max_by(one, other, order)
     }
 
     /// Each other run's last word on a slot. What a reviewer has taken back of this run counts as another's.
     pub fn touches(&self, slot: Slot, marks: MarkList) -> SmallVec<[Touch; 2]> {
-        let (run_of, writer) = (|op: &Op| self.run_of(op.chain), self.run_of(slot.chain));
-        let mut deleters: SmallVec<[Op; 4]> = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).collect();
-        deleters.sort_unstable_by_key(run_of);
-        let by_run = deleters.chunk_by(|a, b| run_of(a) == run_of(b)).map(|ops| (run_of(&ops[0]), ops));
-        let mut touches: SmallVec<[Touch; 2]> = by_run
-            .chain(deleters.iter().all(|op| run_of(op) != writer).then_some((writer, &[][..])))
-            .filter(|&(run, _)| run != self.run || self.is_parted())
-            .filter_map(|(run, ops)| self.touch_among(slot, run, ops.iter().copied()))
-            .collect();
+        let (mut touches, writer) = (SmallVec::<[Touch; 2]>::new(), self.run_of(slot.chain));
+        let counts = |chain| !self.is_own(chain) || self.is_parted();
+        for op in self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).filter(|op| counts(op.chain)) {
+            let Some(touch) = self.touch_by(op, false) else { continue };
+            match touches.iter_mut().find(|known| known.run == touch.run) {
+                Some(known) => *known = self.weightier(*known, touch),
+                None => touches.push(touch),
+            }
+        }
+        if counts(slot.chain)
+            && touches.iter().all(|known| known.run != writer)
+            && let Some(touch) = self.touch_by(self.view.history.writer(slot), true)
+        {
+            touches.push(touch);
+        }
         if touches.len() > 1 {
             touches.sort_unstable_by_key(|touch| self.view.history.run(touch.run).id);
         }
@@ -225,16 +232,14 @@ impl<'a> Sight<'a> {
         mut offset: u32,
         forward: bool,
     ) -> impl Iterator<Item = Stretch> + 'a {
-        const NEAR: usize = 4;
         let view = self.view;
         std::iter::from_fn(move || {
             if offset == if forward { view.size().chars } else { 0 } {
                 return None;
             }
-            let from = |point| view.stretches(point, forward, NOBODY);
-            let jump = || from(if forward { self.gap_end(offset) } else { self.gap_start(offset) }?).next();
-            let stretch =
-                point.and_then(|point| from(point).take(NEAR).find(|stretch| stretch.visible)).or_else(jump)?;
+            let jump =
+                || view.shown_near(if forward { self.gap_end(offset) } else { self.gap_start(offset) }?, forward);
+            let stretch = point.and_then(|point| view.shown_near(point, forward)).or_else(jump)?;
             offset = if forward { offset + stretch.slots.len() } else { offset - stretch.slots.len() };
             point = Some(if forward { stretch.end() } else { stretch.start() });
             Some(stretch)
@@ -243,16 +248,36 @@ impl<'a> Sight<'a> {
 
     /// The characters that show from an offset on, nearest first, each with its slot and the stretch that holds it.
     pub fn shown_from(self, offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
-        self.shown_stretches(None, offset, forward).flat_map(move |stretch| {
-            in_order(stretch.slots, forward).map(move |slot| (self.view.history.char(slot), slot, stretch))
+        let (mut stretches, mut rest) = (self.shown_stretches(None, offset, forward), None::<(Stretch, Slots)>);
+        std::iter::from_fn(move || {
+            if rest.is_none_or(|(_, slots)| slots.is_empty()) {
+                rest = stretches.next().map(|stretch| (stretch, stretch.slots));
+            }
+            let (stretch, slots) = rest.as_mut()?;
+            let slot = if forward { slots.first() } else { slots.last() };
+            (slots.start, slots.end) = (slots.start + u32::from(forward), slots.end - u32::from(!forward));
+            Some((self.view.history.char(slot), slot, *stretch))
         })
     }
 
     /// The characters from an offset on that belong to the value on its other side, nearest first.
     pub fn rest_of_value(self, offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
-        let read = |forward, most| self.shown_from(offset, forward).take(most).map(|(c, ..)| c).collect::<Vec<_>>();
-        let len = joined_len(&read(!forward, VALUE_CONTEXT), &read(forward, LONGEST_WORD), forward);
-        self.shown_from(offset, forward).take(len)
+        let [behind, ahead] =
+            [(!forward, VALUE_CONTEXT), (forward, LONGEST_WORD)].map(|(way, most)| self.read(offset, way, most));
+        self.shown_from(offset, forward).take(joined_len(&behind, &ahead, forward))
+    }
+
+    /// So many of the characters that show from an offset on, nearest first.
+    pub fn read(self, offset: u32, forward: bool, most: usize) -> SmallVec<[char; LONGEST_WORD]> {
+        let mut chars = SmallVec::new();
+        for stretch in self.shown_stretches(None, offset, forward) {
+            let chain = self.view.history.chain(stretch.slots.chain);
+            in_order(stretch.slots, forward).take(most - chars.len()).for_each(|slot| chars.push(chain.char(slot.n)));
+            if chars.len() == most {
+                break;
+            }
+        }
+        chars
     }
 
     /// The operations that mark a slot in one way, or would after an undo. Those are among the dead marks, which can be many.
@@ -307,15 +332,26 @@ impl<'a> Sight<'a> {
 
     /// Whether a slot was there at some time, and an edit that wrote or deleted it has been taken back or brought back since.
     pub fn has_turned_since(&self, slot: Slot, marks: MarkList, time: u32) -> bool {
-        let (view, history) = (self.view, self.view.history);
+        let history = self.view.history;
         let hiders = self.touches(slot, marks).into_iter().filter(|it| !it.shows_it && self.clock(it.op) < time);
         let targets = hiders.flat_map(|touch| history.run(touch.run).targets.iter().map(move |&it| (it, touch.op)));
         let holds = |&(target, op): &(u32, Op)| {
             let edits = &history.targets[target as usize].edits;
             edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
         };
-        let is_earlier = |write: Op| view.standing(write) != Standing::Absent && self.clock(write) < time;
-        targets.filter(holds).any(|(target, _)| history.level_among(target, is_earlier) % 2 != view.level(target) % 2)
+        targets.filter(holds).any(|(target, _)| self.has_other_level(target, time))
+    }
+
+    /// Whether that may be so of any slot of the stretch that holds one.
+    pub fn may_have_turned_since(&self, slot: Slot, marks: MarkList, time: u32) -> bool {
+        let (view, history) = (self.view, self.view.history);
+        let chains = view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).map(|op| op.chain).chain([slot.chain]);
+        chains.flat_map(|chain| &history.run_of(chain).targets).any(|&target| self.has_other_level(target, time))
+    }
+
+    fn has_other_level(&self, target: u32, time: u32) -> bool {
+        let is_earlier = |write: Op| self.view.standing(write) != Standing::Absent && self.clock(write) < time;
+        self.view.history.level_among(target, is_earlier) % 2 != self.view.level(target) % 2
     }
 
     /// When the latest deletion in effect of a stretch's first slot was made.

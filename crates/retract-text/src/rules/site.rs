@@ -80,7 +80,7 @@ impl<'a> Site<'a> {
         let mut site = Self {
             sight,
             run: touch.run,
-            parts: Vec::with_capacity(16),
+            parts: Vec::with_capacity(24),
             reach: Reach::Whole,
             since,
             changed_by: None,
@@ -91,6 +91,7 @@ impl<'a> Site<'a> {
         };
         // Backspacing through a long passage leaves its words standing just before the caret, and far away after it.
         site.since = if sight.run_of(seed.chain) == touch.run { sight.written_at(seed) } else { since };
+        let since = site.since;
         site.extend(point, false, touch.wrote, PROBE_BREAKS);
         if site.reach == Reach::Enough && touch.wrote {
             site.parts.reverse();
@@ -103,6 +104,8 @@ impl<'a> Site<'a> {
         // Even a long replacement's original can be typed back, so all of that is needed.
         if site.reach == Reach::Whole || (site.reach == Reach::Enough && !touch.wrote) {
             let has_row = site.parts.iter().any(Part::is_written);
+            // The way back is taken as the probe took it, which had not yet found the older edits there.
+            site.since = site.parts.iter().filter_map(|part| site.began(part)).fold(since, u32::min);
             site.parts.reverse();
             site.extend(point, false, has_row, most_breaks);
             site.parts.reverse();
@@ -341,7 +344,10 @@ impl<'a> Site<'a> {
                 self.reach = Reach::TooFar;
                 return;
             }
-            let (time, mut width, mut bridges) = (began.max(self.since), 0, SmallVec::<[usize; 4]>::new());
+            // What the run has erased of its own leads on only if it was still next to the rest then.
+            let erased_at = part.touch.is_none().then(|| sight.deleted_at(&stretch)).flatten();
+            let time = erased_at.unwrap_or(began).max(self.since);
+            let (mut width, mut bridges) = (0, SmallVec::<[usize; 4]>::new());
             let edit = part.touch.map_or_else(|| sight.view.history.writer(stretch.slots.first()), |touch| touch.op);
             for index in tied..self.parts.len() {
                 let more = if width > LONGEST_BRIDGE { 0 } else { self.width_at(&self.parts[index], time, edit) };
@@ -410,6 +416,12 @@ impl<'a> Site<'a> {
     fn acted(&self, kind: MarkKind, op: Op, is_earlier: &impl Fn(Op) -> bool) -> bool {
         let (view, history) = (self.sight.view, self.sight.view.history);
         let is_earlier = |op: Op| view.standing(op) != Standing::Absent && is_earlier(op);
+        // Which of the claims that do not act are still listed differs between replicas.
+        if kind != MarkKind::Delete || history.run_of(op.chain).targets.is_empty() {
+            return view.acts(kind, op) && is_earlier(op);
+        } else if !is_earlier(op) {
+            return false;
+        }
         let holds = |target: &&u32| {
             let edits = &history.targets[**target as usize].edits;
             edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
@@ -417,10 +429,7 @@ impl<'a> Site<'a> {
         let level = |&target: &u32| (history.level_among(target, is_earlier) % 2, view.level(target) % 2);
         let levels = history.run_of(op.chain).targets.iter().filter(holds).map(level);
         let (then, now) = levels.fold((0, 0), |all, one| (all.0 | one.0, all.1 | one.1));
-        // Which of the claims that do not act are still listed differs between replicas.
-        let is_as_now = then == now || kind != MarkKind::Delete;
-        is_earlier(op)
-            && if is_as_now { view.acts(kind, op) } else { then == 0 && view.standing(op) != Standing::Withdrawn }
+        if then == now { view.acts(kind, op) } else { then == 0 && view.standing(op) != Standing::Withdrawn }
     }
 
     /// The parts that the run wrote or deleted.

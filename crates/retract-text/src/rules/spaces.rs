@@ -51,16 +51,28 @@ impl Rewrite {
 pub(super) fn missing(sight: Sight, window: &Window, rewrite: Option<Rewrite>) -> SmallVec<[Space; 2]> {
     let plain = Reader { sight, window, rewrite: None, is_wary: false };
     let mut spaces = plain.missing();
-    spaces.extend(plain.among_markers());
+    if window.cells.iter().any(|cell| cell.form == Form::Marker) {
+        spaces.extend(plain.among_markers());
+    }
     let (reader, wary) = (Reader { rewrite, ..plain }, Reader { is_wary: true, ..plain });
     let is_earlier = |cell: &Cell| match cell.state {
         State::Taken => reader.could_show(cell),
         _ => sight.is_own(cell.slot.chain) && !reader.wrote(cell),
     };
-    let is_unsure = |cell: &Cell| cell.marks != 0 && plain.holds(cell) != wary.holds(cell);
+    let is_unsure = |cell: &Cell| plain.holds(cell) != wary.holds(cell);
+    // The two differ only about text that a revert has brought back, and about claims that need something.
+    let may_be_unsure = |stretch: &&[Cell]| {
+        let (view, Cell { marks, slot, .. }) = (sight.view, stretch[0]);
+        view.marks().live(marks).any(|mark| match mark.kind {
+            MarkKind::Delete => view.standing(mark.op(slot.n)) == Standing::Reverted,
+            MarkKind::Keep => sight.is_own(mark.chain) && view.history.bonds(mark.op(0)).next().is_some(),
+            _ => false,
+        })
+    };
+    let stretches = window.cells.chunk_by(|a, b| a.stretch == b.stretch);
     let further = [
         (rewrite.is_some() && window.cells.iter().any(is_earlier)).then_some(&reader),
-        window.cells.iter().any(is_unsure).then_some(&wary),
+        stretches.filter(may_be_unsure).flatten().any(is_unsure).then_some(&wary),
     ];
     for space in further.into_iter().flatten().flat_map(Reader::missing) {
         spaces.extend(spaces.iter().all(|known| known.after != space.after).then_some(space));
@@ -79,9 +91,22 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn missing(&self) -> SmallVec<[Space; 2]> {
-        let cells = self.window.cells.iter().enumerate();
-        let (mut texts, mut last) = (cells.filter(|(_, cell)| self.could_show(cell)).map(|(index, _)| index), None);
-        std::iter::from_fn(|| texts.find_map(|right| self.space_between(last.replace(right)?, right))).collect()
+        let (cells, mut spaces) = (&self.window.cells, SmallVec::new());
+        let (mut last, mut could_show) = (None, false);
+        for (index, cell) in cells.iter().enumerate() {
+            // Only an edit of the run tells the cells of a stretch apart.
+            let goes_on = cells[..index].last().is_some_and(|left| {
+                left.stretch == cell.stretch
+                    && !(left.elides || cell.elides)
+                    && (self.rewrite.is_none() || !(cell.state == State::Taken || self.sight.is_own(cell.slot.chain)))
+            });
+            could_show = if goes_on { could_show } else { self.could_show(cell) };
+            let left = if could_show { last.replace(index) } else { None };
+            let is_alike =
+                goes_on && (cell.marks == 0 || self.sight.view.marks().live(cell.marks).all(|it| it.step == 0));
+            spaces.extend(left.filter(|_| !is_alike).and_then(|left| self.space_between(left, index)));
+        }
+        spaces
     }
 
     /// A separator that we have deleted beside a marker needs its own space, which goes where a move takes it.

@@ -117,7 +117,8 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
         operation.origins = match ends {
             Some((first, _)) if is_ending(first) => origins_after(sight.view, left, false),
             Some((_, last)) => {
-                let end = place::end_of_replaced(sight, at + splice.delete as u32, last, draft.last());
+                let starts_word = left.is_none_or(|left| sight.view.history.char(left).is_whitespace());
+                let end = place::end_of_replaced(sight, at + splice.delete as u32, last, draft.last(), starts_word);
                 origins_after(sight.view, Some(end), true)
             }
             None => origins(draft, at, splice.insert),

@@ -112,8 +112,18 @@ impl Document {
         let ended = history.by_run(Ops::normalize(claims.iter().map(|&op| op.into())).to_vec(), true);
         let repairs = self.present.repairs_if(history, [&ended, &[]], [&ended, &[]]);
         let release = Operation::with(claims.into_iter().map(|claim| Effect::Op(Link::Release, claim)));
-        // The typist is at that seam, and will type what it lacks.
-        let repairs = repairs.into_iter().filter(|it| it.operation.effects[0] == Aside::Pin.effect());
+        // The typist will type what the seam at the caret lacks, but not what one beyond it does.
+        let (view, graph) = (self.view(), &history.graph);
+        let typed = history.written(graph.op(graph.change_of(graph.len - 1).start).into());
+        let order = |slot: Slot| view.order(view.point_before(slot));
+        let is_beyond = |space: &Operation| {
+            space.effects.contains(&Effect::Number(Link::Soft, 1))
+                && typed.each().next_back().is_some_and(|key| {
+                    history.char(key) == ' ' && space.origins.left.is_some_and(|left| order(left) > order(key))
+                })
+        };
+        let is_due = |repair: &Operation| repair.effects[0] == Aside::Pin.effect() || is_beyond(repair);
+        let repairs = Vec::from_iter(repairs.into_iter().filter(|it| is_due(&it.operation))).into_iter();
         let repairs = repairs.map(|repair| repair.intern(&mut self.history));
         let operations: Vec<_> = [release].into_iter().chain(repairs).collect();
         self.open(Role::Attributes, signature, &operations, None)

@@ -53,15 +53,23 @@ fn without_own_end(sight: Sight, offset: u32, last: Slot) -> Option<Vec<Hidden>>
     line.reverse();
     let is_at_start = line.is_empty();
     let after = hidden(sight, from, true, LONGEST_PARAGRAPH).skip_while(|it| is_at_start && is_line_end(it.char));
-    let mut after = after.peekable();
-    line.extend(std::iter::from_fn(|| after.next_if(|it| !ends_line(it))));
-    // At the start of a line, one whose end someone else has deleted is theirs.
-    let has_own_end =
-        after.next().is_some_and(|it| if it.state == State::Taken { !is_at_start } else { starts_line(sight, offset) });
-    // Whoever deleted its last words has struck it.
-    let cuts = line.iter().flat_map(|it| sight.markers(sight.marks_of(it.slot), it.slot.n, MarkKind::Delete));
-    let last = cuts.max_by(|a, b| sight.view.history.by_age(a, b))?;
-    (!has_own_end && sight.is_own(last.chain) && line.iter().any(is_taken_word)).then_some(line)
+    let (mut after, mut struck) = (after.peekable(), None);
+    // Lines that others have deleted or joined can stand between the ends and the line.
+    loop {
+        line.extend(std::iter::from_fn(|| after.next_if(|it| !ends_line(it))));
+        let end = after.next();
+        // At the start of a line, one whose end someone else has deleted is theirs.
+        let has_own_end =
+            end.is_some_and(|it| if it.state == State::Taken { !is_at_start } else { starts_line(sight, offset) });
+        // Whoever deleted its last words has struck it.
+        let cuts = line.iter().flat_map(|it| sight.markers(sight.marks_of(it.slot), it.slot.n, MarkKind::Delete));
+        let is_own = cuts.max_by(|a, b| sight.view.history.by_age(a, b)).is_some_and(|cut| sight.is_own(cut.chain));
+        let line = std::mem::take(&mut line);
+        struck = (!has_own_end && is_own && line.iter().any(is_taken_word)).then_some(line).or(struck);
+        if !is_at_start || end.is_none_or(|it| it.state == State::Taken) {
+            return struck;
+        }
+    }
 }
 
 impl Struck {

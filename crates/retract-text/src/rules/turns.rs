@@ -3,9 +3,11 @@
 //! `\nP` at the end of a line and `P\n` at the start of the next give one text, so a writer cannot tell them apart. The first
 //! is *turned* into the second. Then no revert, move or race parts a paragraph from its end, or takes another's along.
 
-use retract_prose::is_line_end;
+use std::iter::repeat;
 
-use super::leans::parts_line_from_end;
+use retract_prose::{Grain, is_line_end};
+
+use super::leans::{grain_of, parts_line_from_end};
 use super::sight::{Sight, State, in_order};
 use crate::change::Role;
 use crate::checkout::{Form, Marker, Point, View};
@@ -215,7 +217,7 @@ pub(super) fn ends_left(sight: Sight, at: u32, len: u32) -> String {
 }
 
 /// Whether the `end` of the line before an offset was put into the text of another run, or after it. One that a move
-/// has written for the last line of a text is that line's own.
+/// has written for the last line of a text is that line's own, and so is one that a move of whole lines ends with.
 pub(super) fn parts_older_line(sight: Sight, offset: u32, end: Slot) -> bool {
     if sight.view.history.fits_end(sight.view.history.writer(end)) {
         return false;
@@ -223,6 +225,16 @@ pub(super) fn parts_older_line(sight: Sight, offset: u32, end: Slot) -> bool {
     let before = sight.shown_from(offset, false).take(LONGEST_LINE).skip_while(|&(c, ..)| is_line_end(c));
     before.take_while(|&(c, ..)| !is_line_end(c)).any(|(_, slot, _)| {
         sight.run_of(slot.chain) != sight.run_of(end.chain) && sight.written_at(slot) < sight.written_at(end)
+    }) && !ends_moved_lines(sight, end)
+}
+
+fn ends_moved_lines(sight: Sight, end: Slot) -> bool {
+    let view = sight.view;
+    let after = sight.walk(view.point_after(end), true).flat_map(|(it, _)| it.slots.each().zip(repeat(it.form)));
+    let mut after = after.take(MOST_ENDS).filter(|&(_, form)| matches!(form, Form::Text | Form::Marker));
+    let next = after.find(|&(slot, _)| !is_line_end(view.history.char(slot))).filter(|it| it.1 == Form::Marker);
+    next.and_then(|(slot, _)| view.marker(slot)).is_some_and(|it| {
+        it.bounds.is_some_and(|bounds| bounds.applies && !bounds.opens) && grain_of(view, &it) == Grain::Line
     })
 }
 

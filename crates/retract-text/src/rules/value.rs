@@ -12,7 +12,7 @@ use super::claim::{Claim, OpList, in_agreed_order};
 use super::gaps::origins_of;
 use super::rows::Row;
 use super::sight::{NOBODY, Sight, State};
-use super::window::{Cell, Reading, Window};
+use super::window::{Cell, Reading, Window, ends_of_stretches};
 use crate::checkout::{Form, MarkKind, Standing, Stretch};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 
@@ -39,6 +39,10 @@ fn widen<'a>(extent_so_far: &mut Extent, values: impl IntoIterator<Item = &'a &'
             *extent_so_far = *extent_so_far.start().min(other.start())..=*extent_so_far.end().max(other.end());
         }
     }
+}
+
+fn meeting(values: &[&[usize]], place: &Extent) -> Vec<Vec<usize>> {
+    values.iter().filter(|value| meets(&extent(value), place)).map(|value| value.to_vec()).collect()
 }
 
 /// One value at an edit, with all that it was and is.
@@ -92,8 +96,9 @@ pub(super) fn spots<'a>(
         if is_fresh && now.iter().filter(shown).eq(before.iter().filter(shown)) && is_sure() {
             continue;
         }
-        let since =
-            |extent: &Extent| window.cells[extent.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max();
+        let since = |extent: &Extent| {
+            ends_of_stretches(window.cells[extent.clone()].iter()).filter_map(|cell| last_touch(sight, cell)).max()
+        };
         // The words that a colleague's key came into are finished.
         let Some(first) = since(&seed).map(|time| time.max(row.parted_at)) else { continue };
         let began = sight.judged_since(edit, row);
@@ -104,23 +109,22 @@ pub(super) fn spots<'a>(
         let was = loop {
             let was = window.read(&spot.extent, |cell| {
                 // What this run has deleted in the part of a gap that is left out stood between its two ends.
-                spot.showed(cell) || (cell.is_cut && spot.recent_deleters(cell).next().is_some())
+                spot.showed(cell)
+                    || (cell.is_cut && spot.recent_deleters(cell).next().is_some())
+                    || (cell.elides && !spot.was_changed())
             });
             spot.extent = seed.clone();
+            let values = was.values();
             for _ in 0..2 {
-                widen(&mut spot.extent, was.values().iter());
+                widen(&mut spot.extent, values.iter());
                 widen(&mut spot.extent, now.iter());
             }
-            match since(&spot.extent) {
+            match (spot.extent != seed).then(|| since(&spot.extent)).flatten() {
                 Some(later) if later > spot.since => spot.since = sight.end_of_word(window, later, row),
-                _ => break was,
+                _ => break meeting(&values, &spot.extent),
             }
         };
-        let was = was.values();
-        let here = |values: &[&[usize]]| {
-            values.iter().filter(|value| meets(&extent(value), &spot.extent)).map(|value| value.to_vec()).collect()
-        };
-        (spot.was, spot.now) = (here(&was), here(&now));
+        (spot.was, spot.now) = (was, meeting(&now, &spot.extent));
         spots.push(spot);
     }
     Some(spots)
@@ -175,6 +179,9 @@ impl Spot<'_> {
     /// Whether a cell showed when the value was last touched by another run.
     fn showed(&self, cell: &Cell) -> bool {
         let (sight, view) = (self.sight, self.sight.view);
+        if cell.shows() || cell.marks == 0 {
+            return cell.shows() && (cell.is_soft() || !self.is_new(cell));
+        }
         let is_there = || {
             view.standing(view.history.writer(cell.slot)) == Standing::InEffect
                 || sight.markers(cell.marks, 0, MarkKind::Keep).next().is_some()
@@ -183,14 +190,18 @@ impl Spot<'_> {
             let mut deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).peekable();
             deleters.peek().is_some() && deleters.all(|op| sight.clock(op) > self.since) && is_there()
         };
-        let is_old = cell.form == Form::Text && sight.written_at(cell.slot) <= self.since;
-        let is_space =
-            cell.is_soft() && (cell.shows() || self.recent_deleters(cell).any(|op| !view.history.is_aside(op)));
-        is_space
-            || !self.is_new(cell)
-                && (cell.shows()
-                    || (self.recent_deleters(cell).next().is_some() && is_there())
-                    || (is_old && went_later()))
+        let is_old = || cell.form == Form::Text && sight.written_at(cell.slot) <= self.since;
+        let is_space = cell.is_soft() && self.recent_deleters(cell).any(|op| !view.history.is_aside(op));
+        let stood = || (self.recent_deleters(cell).next().is_some() && is_there()) || (went_later() && is_old());
+        is_space || (!self.is_new(cell) && stood())
+    }
+
+    /// Whether an earlier edit has changed a value here. No other value lies on both sides of hidden text.
+    fn was_changed(&self) -> bool {
+        let mut keeps = self.window.cells[self.extent.clone()]
+            .iter()
+            .flat_map(|it| self.sight.markers(it.marks, 0, MarkKind::Keep));
+        keeps.any(|op| !self.is_recent(op) && self.sight.is_claim(op, Aside::Value))
     }
 
     fn cells<'b>(&'b self, value: &'b [usize]) -> impl Iterator<Item = &'b Cell> + Clone {
@@ -270,7 +281,8 @@ impl Spot<'_> {
             (self.began..=self.since).contains(&sight.clock(*op))
                 || shown.all(|slot| here.iter().any(|cell| cell.slot == slot))
         };
-        let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
+        let marked = cells[self.extent.clone()].chunk_by(|a, b| a.marks == b.marks);
+        let mut own: OpList = marked.flat_map(|cells| sight.own_claims(cells[0].marks)).collect();
         in_agreed_order(sight, &mut own);
         own.retain(|op| self.is_recent(*op) && sight.is_claim(*op, Aside::Value) && is_about_this(op));
         // Keys that join two values may only be passing, and then an earlier row's claim on one of those is wanted again.
@@ -392,7 +404,7 @@ impl Spot<'_> {
         let first = cells[..*self.extent.start()].iter().rposition(parts).unwrap_or(0);
         let end = (self.extent.end() + 1..cells.len()).find(|&index| parts(&cells[index])).unwrap_or(cells.len());
         let beside = &cells[first..end];
-        for cell in beside.iter().filter(|cell| cell.state == State::Returnable && !pieces.is_empty()) {
+        for cell in ends_of_stretches(beside.iter().filter(|it| it.state == State::Returnable && !pieces.is_empty())) {
             let Some((run, edit)) = self.sole_hider(cell) else { continue };
             match hiders.iter_mut().find(|known| known.0 == run) {
                 Some(known) => known.1 = std::cmp::max_by(known.1, edit, |a, b| sight.view.history.by_age(a, b)),

@@ -23,6 +23,8 @@ pub(super) struct Cell {
     pub state: State,
     pub form: Form,
     pub marks: MarkList,
+    /// Neighbours with the same number are of one stretch.
+    pub stretch: u16,
     /// Hidden slots between this one and the next are left out.
     pub elides: bool,
     /// It is in a hidden word that borders on those.
@@ -108,25 +110,22 @@ impl Window {
     pub fn read(&self, around: &RangeInclusive<usize>, shows: impl Fn(&Cell) -> bool) -> Reading {
         let (cells, mut reading) = (&self.cells, Reading::default());
         let end = (around.end() + 1).min(cells.len());
-        let side = |indices: &mut dyn Iterator<Item = usize>, list: &mut Indices| {
-            let mut blanks = 0;
-            for index in indices.filter(|&index| shows(&cells[index])) {
+        // Adds a cell if it shows, and says whether those beyond it have no say.
+        let may_tie = |index: &usize| !cells[*index].char.is_alphabetic() && !cells[*index].char.is_whitespace();
+        let add = |index: usize, blanks: &mut u32, list: &mut Indices| {
+            shows(&cells[index]) && {
                 list.push(index);
-                let c = cells[index].char;
-                let may_tie =
-                    |index: &usize| !cells[*index].char.is_alphabetic() && !cells[*index].char.is_whitespace();
-                blanks += u32::from(c.is_whitespace());
-                if blanks >= 2 && !list.iter().rev().take(VALUE_CONTEXT).any(may_tie) {
-                    break;
-                }
+                *blanks += u32::from(cells[index].char.is_whitespace());
+                *blanks >= 2 && !list.iter().rev().take(VALUE_CONTEXT).any(may_tie)
             }
         };
-        side(&mut (0..*around.start()).rev(), &mut reading.cells);
+        let (mut before, mut after) = (0, 0);
+        _ = (0..*around.start()).rev().any(|index| add(index, &mut before, &mut reading.cells));
         reading.cells.reverse();
-        reading.cells.extend((*around.start()..end).filter(|&index| shows(&cells[index])));
-        side(&mut (end..cells.len()), &mut reading.cells);
+        (*around.start()..end).filter(|&index| shows(&cells[index])).for_each(|index| reading.cells.push(index));
+        _ = (end..cells.len()).any(|index| add(index, &mut after, &mut reading.cells));
         // A hidden word that borders on what the window leaves out may be cut short, so it reads as a blank.
-        reading.chars = reading.cells.iter().map(|&at| if cells[at].is_cut { ' ' } else { cells[at].char }).collect();
+        reading.chars.extend(reading.cells.iter().map(|&at| if cells[at].is_cut { ' ' } else { cells[at].char }));
         if let Some(cell) = self.parted_at {
             let at = reading.cells.partition_point(|&index| index < cell);
             reading.cells.insert(at, cell);
@@ -157,19 +156,20 @@ impl Window {
     }
 }
 
-fn cells_from(sight: Sight<'_>, point: Point, forward: bool) -> impl Iterator<Item = Cell> {
-    sight.view.stretches(point, forward, NOBODY).flat_map(move |stretch| {
-        let (state, Stretch { form, marks, .. }, chain) =
-            (sight.state(&stretch), stretch, sight.view.history.chain(stretch.slots.chain));
-        in_order(stretch.slots, forward).map(move |slot| Cell {
-            slot,
-            char: chain.char(slot.n),
-            state,
-            form,
-            marks,
-            elides: false,
-            is_cut: false,
-        })
+/// `number` tells them from those of the stretches beside it.
+#[inline(always)]
+fn cells_of(sight: Sight<'_>, stretch: Stretch, forward: bool, number: u16) -> impl Iterator<Item = Cell> {
+    let (state, Stretch { form, marks, .. }) = (sight.state(&stretch), stretch);
+    let chain = sight.view.history.chain(stretch.slots.chain);
+    in_order(stretch.slots, forward).map(move |slot| Cell {
+        slot,
+        char: chain.char(slot.n),
+        state,
+        form,
+        marks,
+        stretch: number,
+        elides: false,
+        is_cut: false,
     })
 }
 
@@ -180,11 +180,17 @@ fn read(sight: Sight, mut point: Point, focus: Focus, forward: bool, cells: &mut
     let mut unseen: SmallVec<[Slot; 2]> = ends.collect();
     let most = if focus.cut_len == 0 { HIDDEN } else { HIDDEN.min(HIDDEN_AT_A_KEY + 2 * focus.cut_len) };
     let (mut blanks, mut shown) = (0, 0);
-    'jumps: loop {
-        let mut hidden = 0;
-        for cell in cells_from(sight, point, forward) {
-            cells.push(cell);
-            if cell.shows() {
+    let (mut hidden, mut number) = (0, if forward { u16::MAX / 2 } else { 0 });
+    let mut next = |point, forward| {
+        number = number.wrapping_add(1);
+        let stretch = sight.view.stretches(point, forward, NOBODY).next()?;
+        Some((if forward { stretch.end() } else { stretch.start() }, stretch, number))
+    };
+    while let Some((beyond, stretch, number)) = next(point, forward) {
+        point = beyond;
+        if stretch.visible {
+            for cell in cells_of(sight, stretch, forward, number) {
+                cells.push(cell);
                 (hidden, offset) = (0, if forward { offset + 1 } else { offset - 1 });
                 if free > 0 {
                     free -= 1;
@@ -194,37 +200,58 @@ fn read(sight: Sight, mut point: Point, focus: Focus, forward: bool, cells: &mut
                 if blanks == BLANKS || shown == SHOWN {
                     return false;
                 }
-                continue;
             }
+            continue;
+        }
+        let is_long = cells_of(sight, stretch, forward, number).any(|cell| {
+            cells.push(cell);
             hidden += 1;
             if unseen.contains(&cell.slot) {
                 unseen.retain(|slot| *slot != cell.slot);
                 hidden = 0;
             }
-            if hidden > 2 * most {
-                let is_in_gap = |slot: &&Slot| sight.offset_of(**slot) == offset && !sight.shows(**slot);
-                let end = match (unseen.iter().find(is_in_gap), forward) {
-                    (Some(&slot), true) => Some(sight.view.point_before(slot)),
-                    (Some(&slot), false) => Some(sight.view.point_after(slot)),
-                    (None, true) => sight.gap_end(offset),
-                    (None, false) => sight.gap_start(offset),
-                };
-                let Some(end) = end else { return true };
-                let near = cells.len() - hidden + most;
-                cells.truncate(near);
-                cells.extend(cells_from(sight, end, !forward).take(most));
-                cells[near..].reverse();
-                cells[near - usize::from(forward)].elides = true;
-                let is_in_word =
-                    |cell: &&mut Cell| !(cell.shows() || (cell.form == Form::Text && cell.char.is_whitespace()));
-                let (nearer, further) = cells.split_at_mut(near);
-                let words =
-                    nearer.iter_mut().rev().take_while(is_in_word).chain(further.iter_mut().take_while(is_in_word));
-                words.for_each(|cell| cell.is_cut = true);
-                point = end;
-                continue 'jumps;
-            }
+            hidden > 2 * most
+        });
+        if !is_long {
+            continue;
         }
-        return true;
+        let is_in_gap = |slot: &&Slot| sight.offset_of(**slot) == offset && !sight.shows(**slot);
+        let end = match (unseen.iter().find(is_in_gap), forward) {
+            (Some(&slot), true) => Some(sight.view.point_before(slot)),
+            (Some(&slot), false) => Some(sight.view.point_after(slot)),
+            (None, true) => sight.gap_end(offset),
+            (None, false) => sight.gap_start(offset),
+        };
+        let Some(end) = end else { return true };
+        let (near, mut back) = (cells.len() - hidden + most, end);
+        cells.truncate(near);
+        while let Some((beyond, stretch, number)) = (cells.len() < near + most).then(|| next(back, !forward)).flatten()
+        {
+            cells.extend(cells_of(sight, stretch, !forward, number).take(near + most - cells.len()));
+            back = beyond;
+        }
+        cells[near..].reverse();
+        cells[near - usize::from(forward)].elides = true;
+        let is_in_word = |cell: &&mut Cell| !(cell.shows() || (cell.form == Form::Text && cell.char.is_whitespace()));
+        let (nearer, further) = cells.split_at_mut(near);
+        let words = nearer.iter_mut().rev().take_while(is_in_word).chain(further.iter_mut().take_while(is_in_word));
+        words.for_each(|cell| cell.is_cut = true);
+        (point, hidden) = (end, 0);
     }
+    true
+}
+
+/// The first and the last cell of each stretch among some. What is newest or oldest in a stretch is at one of its ends.
+pub(super) fn ends_of_stretches<'a>(cells: impl Iterator<Item = &'a Cell>) -> impl Iterator<Item = &'a Cell> {
+    let (mut cells, mut last) = (cells.peekable(), None);
+    std::iter::from_fn(move || {
+        if last.is_some() {
+            return last.take();
+        }
+        let first = cells.next()?;
+        while let Some(next) = cells.next_if(|it| it.stretch == first.stretch) {
+            last = Some(next);
+        }
+        Some(first)
+    })
 }

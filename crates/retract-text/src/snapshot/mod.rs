@@ -1,10 +1,25 @@
 //! A whole document as compressed columns: its history, the order of its slots and which of them show, so that loading
-//! replays nothing. docs/change-format.md gives the layout.
+//! replays nothing.
+//!
+//! `RTXT`, a format byte, and 8 columns. Each is its name, its length and a zstd frame with a checksum. A reader passes
+//! over a name that it does not know, so a new column may hold only what follows from the others. Format 1 has its
+//! columns in a fixed order without names, three more that hold marks, and neither soft spaces nor markers.
+//! `crates/retract-text/tests` has a stored file of each format.
+//!
+//! The columns hold the whole history (runs, text, strokes, effects, parents, keys) and the state (fragments in slot
+//! order, and which of them show), so loading replays nothing. Marks are worked out from the effects. Numbers are
+//! stored as differences from a near neighbour; `snapshot/` and `history/strokes.rs` in `crates/retract-text/src` are
+//! the reference for their order.
+//!
+//! History is cut into blocks of 1,024 operations. A snapshot keeps only the hashes that later blocks name, those of
+//! each run's first and last edit, and the heads. Any other is recomputed from its block on demand.
 
 mod load;
 mod save;
 
 use std::io::Read;
+
+use zstd::stream::read::Decoder;
 
 use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::local::{ChainIx, Slots};
@@ -12,7 +27,13 @@ use crate::{Document, Error};
 
 const MAGIC: [u8; 4] = *b"RTXT";
 const FORMAT: u8 = 2;
-const COMPRESSION_LEVEL: i32 = 6;
+/// A short history is mostly its first text, which every snapshot compresses again. The quick level takes a quarter of the
+/// time for 6% more bytes.
+const QUICK_LEVEL: i32 = 3;
+const THOROUGH_LEVEL: i32 = 6;
+const THOROUGH_FROM_OPERATIONS: u64 = 20_000;
+/// A column that claims to be larger than so many times its frame gets its memory only as the bytes really come.
+const LIKELY_RATIO: usize = 64;
 const MOST_COLUMN_BYTES: u64 = 1 << 30;
 
 /// Format 1 also stores marks, which follow from the strokes, in the columns at these places.
@@ -87,7 +108,8 @@ impl Document {
     /// The whole history and state, compressed and versioned.
     pub fn save(&self) -> Vec<u8> {
         let mut out = [&MAGIC[..], &[FORMAT]].concat();
-        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
+        let level = if self.operations() < THOROUGH_FROM_OPERATIONS { QUICK_LEVEL } else { THOROUGH_LEVEL };
+        let mut compressor = zstd::bulk::Compressor::new(level).expect("the level is valid");
         compressor.include_checksum(true).expect("zstd has checksums");
         for (name, column) in save::columns(self).each() {
             out.bytes(name.as_bytes());
@@ -117,10 +139,12 @@ impl Document {
             // A column that is unknown here holds only what follows from the others. Anything else needs a new format.
             let Some(index) = unread.iter().position(|(known, _)| *known == name) else { continue };
             let (_, column) = unread.remove(index);
-            // Memory is taken as the bytes really come, whatever length is claimed.
-            column.reserve_exact((len as usize).min(64 * frame.len()) + 1);
-            let decoder = zstd::stream::read::Decoder::with_context(frame, &mut context);
-            if decoder.take(len + 1).read_to_end(column).ok() != Some(len as usize) {
+            column.reserve_exact((len as usize).min(LIKELY_RATIO * frame.len()));
+            let read = match column.capacity() >= len as usize {
+                true => context.decompress(column, frame).ok(),
+                false => Decoder::with_context(frame, &mut context).take(len + 1).read_to_end(column).ok(),
+            };
+            if read != Some(len as usize) {
                 return Err(DAMAGED);
             }
         }

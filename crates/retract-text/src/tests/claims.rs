@@ -28,14 +28,14 @@ impl Document {
 /// Shrunk from a random history. Its runs fork, and overwrite each other's words many times.
 #[test]
 fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
-    insert_after_original(";the pay 1,500,", "The non- 1,500 $2. Term.\n\n 1.30 600 \nshfeeal 5% non- $2");
+    insert_after_original(";the pay 1,500,", "The non- 1,500 $2. Term.\n\n30 \nshfeeal 5% non- $2");
 }
 
 /// Open bug: `original` takes scraps of a correction for a line of its own, and spares them.
 #[test]
 #[should_panic(expected = "what `original` leaves")]
 fn original_leaves_no_scrap_of_a_correction_with_a_line_end() {
-    insert_after_original("\nThe pay 1,500.", "The non- 1,500 $2. Term.\n\n30");
+    insert_after_original("\nThe pay 1,500.", "The non- 1,500 $2. Term.\n\n30 \nshfeeal 5% non- $2");
 }
 
 fn insert_after_original(correction: &'static str, wanted: &str) {

@@ -263,3 +263,14 @@ fn two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space() {
     here.pull(&there);
     assert_eq!([here.text(), there.text()], ["Pay now. Fees Costs"; 2]);
 }
+
+#[test]
+fn digits_that_a_long_overwrite_has_parted_from_their_number_are_marked() {
+    let (mut here, agent, lawyer) = story("Pay 875 now.", &[], &[]);
+    let mut there = here.clone();
+    here.splice(agent, 4, 3, &["the agreed sum"; 60].join(" "));
+    there.change(lawyer, "875[|,000]");
+    here.pull(&there);
+    assert!(here.text().ends_with("sum,000 now."), "{}", here.text());
+    assert_eq!(merged(&here), ["000"]);
+}

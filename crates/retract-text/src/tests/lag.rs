@@ -241,7 +241,7 @@ fn a_resend_that_is_planned_by_mistake_is_still_held_once() {
     document.splice(run, 1, 0, "o");
     let (version, operations) = (document.version(), document.operations());
     let footing = document.footing(document.find_edit_run(run).unwrap(), Some(&base)).unwrap();
-    let again = document.write_by_the_rules(&footing, &edit);
+    let again = document.write_by_the_rules(&footing, &edit, None);
     assert!(again.id == first && again.change.is_none());
     assert_eq!((document.version(), document.operations()), (version, operations));
     assert_eq!(document.text(), "ToPay now.\n");

@@ -2,7 +2,7 @@
 
 use retract_prose::{Difference, Side, find_quote, outline, relocate};
 
-use super::lines::{Splices, raced, without_first};
+use super::lines::{Splices, keys, raced, without_first};
 use super::replica::{created, fresh};
 use crate::{Edit, Selection, Splice, Step, Unit};
 
@@ -101,7 +101,7 @@ fn a_hidden_sentence_of_a_deleted_last_line_stays_away() {
 fn a_paragraph_that_races_the_deletion_of_the_last_keeps_its_blank_line() {
     let (deletion, addition) = (vec![(2, 4, String::new())], vec![(2, 0, "\n\nNew.".into())]);
     let [both, without_deletion, without_addition] = raced("A.\n\nB.\n", [&deletion, &addition]);
-    assert_eq!([both.trim_end(), &without_deletion, &without_addition], ["A.\n\nNew.", "A.\n\nNew.\n\nB.\n", "A.\n"]);
+    assert_eq!([both, without_deletion, without_addition], ["A.\n\nNew.\n", "A.\n\nNew.\n\nB.\n", "A.\n"]);
 }
 
 #[test]
@@ -146,5 +146,36 @@ fn deleting_the_last_line_keeps_no_later_one_away_that_someone_else_has_deleted(
         deletion.iter().for_each(|&(at, delete, _)| _ = document.splice(lee, at, delete, ""));
         document.take_back(agent);
         assert_eq!(document.text(), "Send it.\n");
+    }
+}
+
+#[test]
+fn a_paragraph_that_races_the_deletion_of_the_last_ends_the_text_as_that_did() {
+    for (gap, tail) in LAYOUTS.into_iter().filter(|it| !it.0.contains('\r')) {
+        let (text, new) = (|lines: &[&str]| lines.join(gap) + tail, format!("New.{gap}"));
+        let deletion = vec![(2, 2 + gap.len(), String::new())];
+        for addition in [vec![(2 + gap.len(), 0, new.clone())], keys(2 + gap.len(), &new)] {
+            let wanted = [&["A.", "New."][..], &["A.", "New.", "B."], &["A."]].map(text);
+            assert_eq!(raced(&text(&["A.", "B."]), [&deletion, &addition]), wanted);
+        }
+    }
+}
+
+#[test]
+fn a_line_that_is_typed_while_the_surplus_ends_go_keeps_its_gap() {
+    for (gap, tail) in LAYOUTS.into_iter().filter(|it| !it.0.contains('\r')) {
+        let mut server = created(&format!("A.{gap}B.{tail}"));
+        let (mut typist, lee) = (server.clone(), server.start("lee"));
+        server.splice(lee, 2, 2 + gap.len(), "");
+        let kim = typist.start("kim");
+        typist.splice(kim, 2 + gap.len(), 0, &format!("New.{gap}"));
+        for (at, _, key) in keys(6 + gap.len(), &format!("{gap}More.")) {
+            server.pull(&typist);
+            while server.reconcile().is_some() {}
+            typist.splice(kim, at, 0, &key);
+        }
+        server.pull(&typist);
+        while server.reconcile().is_some() {}
+        assert_eq!(server.text(), format!("A.{gap}New.{gap}More.{tail}"));
     }
 }

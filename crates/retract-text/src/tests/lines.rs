@@ -487,3 +487,23 @@ fn a_new_paragraphs_end_stays_if_a_move_to_the_end_has_left_it_to_another() {
     document.take_back(agent);
     assert_eq!(document.text(), "1. Pay.\n\n3. Keep.\n\n4. Sign.\n\n2. Send.\n");
 }
+
+#[test]
+fn a_revert_and_a_racing_deletion_that_take_all_of_a_line_leave_no_empty_one() {
+    for gap in ["\n", "\n\n"] {
+        let text = |lines: &[&str]| lines.join(gap) + gap;
+        let mut reviewer = created(&text(&["Fees are due.", "Tax is extra.", "Law applies."]));
+        let (start, agent) = (13 + gap.len(), reviewer.start("agent"));
+        reviewer.splice(agent, start + 13, 0, " So is duty.");
+        let mut lawyer = reviewer.clone();
+        let revert = reviewer.take_back(agent);
+        lawyer.run_of_splices("lee", &vec![(start, 14, String::new())]);
+        for [mut server, other] in [[reviewer.clone(), lawyer.clone()], [lawyer, reviewer]] {
+            server.pull(&other);
+            while server.reconcile().is_some() {}
+            assert_eq!(server.text(), text(&["Fees are due.", "Law applies."]));
+            server.bring_back(revert);
+            assert_eq!(server.text(), text(&["Fees are due.", "So is duty.", "Law applies."]));
+        }
+    }
+}

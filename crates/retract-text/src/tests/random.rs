@@ -381,11 +381,16 @@ pub(crate) fn sample_history(seed: u64) -> Document {
     played(seed).shuffled()
 }
 
+/// Those that `RETRACT_SEEDS` names, or else the `usual` ones.
+pub(super) fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("RETRACT_SEEDS") else { return usual };
+    let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
 /// Plays the seeds that leave a remainder, so that the parts run side by side.
 fn play_quarter(remainder: u64) {
-    let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
-    let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
-    for seed in (from.parse().unwrap()..to.parse().unwrap())
+    for seed in seeds(0..600)
         .chain(ONCE_FAILED.into_iter().filter(|_| std::env::var("RETRACT_SEEDS").is_err()))
         .filter(|seed| seed % 4 == remainder)
     {

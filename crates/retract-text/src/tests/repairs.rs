@@ -170,10 +170,25 @@ fn long_run(lines: usize) -> (Document, RunId, String) {
 }
 
 #[test]
+fn a_revert_or_an_undo_that_is_given_up_in_a_hurry_writes_nothing_and_can_be_made_on_a_copy() {
+    let (mut document, agent, rest) = long_run(40_000);
+    let (selection, by) = (Selection::Runs(vec![agent]), super::replica::fresh("ann"));
+    let (text, version) = (document.text(), document.version());
+    assert_eq!(document.in_a_hurry(|it| it.revert(&selection, &by, None)).err(), Some(crate::Error::Lengthy));
+    assert!(document.text() == text && document.version() == version);
+
+    let revert = document.clone().revert(&selection, &by, None).unwrap();
+    document.receive(&revert.change.unwrap()).unwrap();
+    let version = document.version();
+    assert_eq!(document.in_a_hurry(|it| it.undo(revert.id.run, &by, None)).err(), Some(crate::Error::Lengthy));
+    assert!(document.text() == format!("Pay in 60 10 days.\n{rest}") && document.version() == version);
+}
+
+#[test]
 fn a_long_run_is_repaired_where_others_came_near_and_that_takes_no_copy() {
     let (mut document, agent, rest) = long_run(2_000);
     let selection = Selection::Runs(vec![agent]);
-    assert!(Patience::BRIEF.review(|| document.try_planning(&selection, &Choices::default())).is_some());
+    assert!(document.clone().in_a_hurry(|it| it.revert(&selection, &super::replica::fresh("ann"), None)).is_ok());
     document.take_back(agent);
     assert!(document.agreed_text() == format!("Pay in 60 10 days.\n{rest}"), "{}", document.slice(0..40));
 }

@@ -133,7 +133,8 @@ fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was()
         &|it| format!("{:?}", it.preview_with(&Selection::Runs(vec![runs[0]]), &choices)),
         &|it| format!("{:?}", it.plan(&places.spots[0].ids[0], crate::Action::Restore, true).is_ok()),
     ];
-    for look in looks {
+    // What a look keeps makes the next one cheaper.
+    for look in looks.map(|look| move |it: &mut Document| (it.forget(), look(it)).1) {
         let mut whole = String::new();
         let needed = work(|| whole = look(&mut document));
         for budget in (0..40).map(|part| needed * part / 41) {
@@ -142,6 +143,14 @@ fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was()
         }
         assert_eq!(Patience::Until(Arc::new(AtomicBool::new(true))).review(|| look(&mut document)), None);
         assert_eq!(Patience::Steps(needed).review(|| look(&mut document)), Some(whole));
+    }
+    for look in looks {
+        let mut whole = String::new();
+        document.forget();
+        let needed = work(|| whole = look(&mut document));
+        document.forget();
+        let mut tries = (1..=8).map(|part| Patience::Steps(needed * part / 8).review(|| look(&mut document)));
+        assert_eq!(tries.find_map(|it| it), Some(whole), "a look that is given up keeps nothing wrong");
     }
     document.assert_invariants();
     assert_eq!((document.text(), document.places()), (text, places));

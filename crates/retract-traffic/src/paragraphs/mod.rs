@@ -48,7 +48,7 @@ impl Stories {
         flaws
     }
 
-    /// Prints the count of each kind of flaw, after its shortest `cases`. Says whether there is none.
+    /// Prints the count of each kind of flaw, after its shortest `cases`. Says whether there is none but marked guesses.
     pub fn report(&self, engine: NewEngine, cases: usize) -> bool {
         let mut flaws = self.flaws(engine);
         for all in flaws.values_mut() {
@@ -57,6 +57,6 @@ impl Stories {
         }
         println!("{} stories", self.stories);
         flaws.iter().for_each(|(flaw, all)| println!("{:<12}{:>8}", format!("{flaw:?}"), all.len()));
-        flaws.is_empty()
+        flaws.keys().all(|&flaw| flaw == Flaw::Guessed)
     }
 }

@@ -25,17 +25,21 @@ pub enum Flaw {
     Joined,
     /// A paragraph is on two lines.
     Split,
-    /// A paragraph stands under another heading than it was last put under, and is not marked.
+    /// A paragraph stands under another heading than it was last put under, and is not marked or needed no guess.
     Misplaced,
+    /// A paragraph is marked although nobody has touched it, and it is where it was.
+    Overmarked,
     /// An undo straight after its revert gives another text than that found.
     NotExact,
     /// A line has more or fewer line ends after it than the others.
     Blank,
     /// The text ends with more or fewer than it did.
     Tail,
+    /// A paragraph stands under another heading, where its writer could not know of that, and is marked. The story goes on.
+    Guessed,
 }
 
-pub(super) type Verdict = Result<(), (Flaw, String)>;
+pub(super) type Verdict<T = ()> = Result<T, (Flaw, String)>;
 
 /// A sentence or a heading. It holds its own index, as in `q7`.
 pub(super) struct Sentence {
@@ -45,10 +49,20 @@ pub(super) struct Sentence {
     pub deleters: Runs,
 }
 
+/// Where a paragraph was put.
+pub(super) struct Place {
+    /// The run that moved it there. Its first place has none, since that outlasts its writer.
+    pub mover: Runs,
+    /// `None` if that is open to doubt.
+    pub heading: Option<usize>,
+    /// The runs that were in effect then.
+    pub seen: Runs,
+}
+
 #[derive(Default)]
 pub(super) struct Paragraph {
-    /// Each run that put it under a heading, oldest first. `None` if that is open to doubt.
-    pub places: Vec<(Runs, Option<usize>)>,
+    /// Oldest first.
+    pub places: Vec<Place>,
     /// Someone has joined it to another, so that later edits took the two for one.
     pub was_joined: bool,
 }
@@ -59,6 +73,8 @@ pub(super) struct Record {
     pub paragraphs: Vec<Paragraph>,
     /// The runs that deleted all the words of a line and left its end. Each means one line to be blank.
     pub emptiers: Runs,
+    /// The runs that moved lines or deleted a heading. Only these can leave a paragraph's place to a guess.
+    pub rearrangers: Runs,
 }
 
 /// A line that has words.
@@ -88,13 +104,13 @@ impl Record {
         let lines = lines(text);
         self.judge_sentences(text, away, kept)?;
         self.judge_lines(&lines)?;
-        self.judge_places(&lines, away, &[kept, marked].concat())?;
+        let guess = self.judge_places(&lines, away, [kept, marked])?;
         let is_even = |text: &str| {
             let blank = text.split_terminator(gap).filter(|line| line.trim().is_empty() || line.contains('\n'));
             blank.count() <= (self.emptiers & !away).count_ones() as usize
         };
         if self.paragraphs.iter().any(|it| it.was_joined) || (is_even(text) && text.ends_with(gap)) {
-            return Ok(());
+            return guess.map_or(Ok(()), |it| Err((Flaw::Guessed, format!("q{it}"))));
         }
         Err((if is_even(text.trim_end_matches('\n')) { Flaw::Tail } else { Flaw::Blank }, String::new()))
     }
@@ -136,19 +152,31 @@ impl Record {
         Ok(())
     }
 
-    fn judge_places(&self, lines: &[Line], away: Runs, reported: &[usize]) -> Verdict {
+    /// Gives a paragraph that only its mark excuses.
+    fn judge_places(&self, lines: &[Line], away: Runs, [kept, marked]: [&[usize]; 2]) -> Verdict<Option<usize>> {
         let paragraph = |line: &Line| self.sentences[line.sentences[0]].paragraph;
-        let mut heading = None;
+        let (mut heading, mut guess) = (None, None);
         for line in lines {
-            let own = &self.paragraphs[paragraph(line)];
-            let due = own.places.iter().rfind(|(run, _)| run & away == 0).and_then(|&(_, heading)| heading);
+            let (own, first) = (&self.paragraphs[paragraph(line)], line.sentences[0]);
+            let place = own.places.iter().rfind(|it| it.mover & away == 0);
+            let due = place.and_then(|it| it.heading);
             let is_sure = !own.was_joined && lines.iter().any(|it| Some(paragraph(it)) == due);
+            let is_untouched = || {
+                let mut all = self.sentences.iter().filter(|it| it.paragraph == paragraph(line));
+                !own.was_joined && own.places.len() == 1 && all.all(|it| it.writer | it.deleters == 0)
+            };
             if line.is_heading {
                 heading = Some(paragraph(line));
-            } else if is_sure && heading != due && !reported.contains(&line.sentences[0]) {
-                return Err((Flaw::Misplaced, format!("q{}", line.sentences[0])));
+            } else if is_sure && heading != due && !kept.contains(&first) {
+                let unforeseen = place.map_or(0, |it| (it.seen ^ !away) & self.rearrangers);
+                if !marked.contains(&first) || unforeseen == 0 {
+                    return Err((Flaw::Misplaced, format!("q{first}")));
+                }
+                guess = Some(first);
+            } else if heading == due && marked.contains(&first) && is_untouched() {
+                return Err((Flaw::Overmarked, format!("q{first}")));
             }
         }
-        Ok(())
+        Ok(guess)
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use super::Stories;
-use super::record::{Flaw, Line, Paragraph, REPEAT, Record, Runs, Sentence, Verdict, lines, sentences_in};
+use super::record::{Flaw, Line, Paragraph, Place, REPEAT, Record, Runs, Sentence, Verdict, lines, sentences_in};
 use super::ways::{Hands, Way};
 use crate::engine::{ChangeNo, Choice, NewEngine, Peer, Refusal, Request, Revert};
 use crate::peers::{PEERS, Peers, REVIEWER};
@@ -28,6 +28,8 @@ pub(super) struct Story {
     reviews: Vec<ChangeNo>,
     /// The index of the line at which the last edit was made.
     focus: usize,
+    /// The last paragraph that only its mark excused.
+    guessed: Option<String>,
     pub told: String,
 }
 
@@ -40,8 +42,20 @@ impl Story {
         let mut rng = Rng::with_seed(seed);
         let (gap, focus) = (if word || rng.u8(..3) == 0 { "\n" } else { "\n\n" }, rng.usize(2..12));
         let (missing, focus) = if short_end { (&gap[rng.usize(..gap.len())..], focus + 9) } else { ("", focus) };
-        let (record, runs, reviews, told) = Default::default();
-        Self { rng, peers: Peers::new(engine()), record, gap, missing, has_numbers: !word, runs, reviews, focus, told }
+        let (record, runs, reviews, guessed, told) = Default::default();
+        Self {
+            rng,
+            peers: Peers::new(engine()),
+            record,
+            gap,
+            missing,
+            has_numbers: !word,
+            runs,
+            reviews,
+            focus,
+            guessed,
+            told,
+        }
     }
 
     pub fn play(&mut self) -> Verdict {
@@ -58,7 +72,8 @@ impl Story {
                 self.review()?;
             }
         }
-        (0..2 * count).try_for_each(|_| self.review())
+        (0..2 * count).try_for_each(|_| self.review())?;
+        self.guessed.take().map_or(Ok(()), |paragraph| Err((Flaw::Guessed, paragraph)))
     }
 
     fn contract(&mut self) -> String {
@@ -78,7 +93,8 @@ impl Story {
 
     fn paragraph(&mut self, run: Runs, heading: Option<usize>) -> String {
         let index = self.record.paragraphs.len();
-        self.record.paragraphs.push(Paragraph { places: vec![(0, heading)], ..Paragraph::default() });
+        let places = vec![Place { mover: 0, heading, seen: self.in_effect() | run }];
+        self.record.paragraphs.push(Paragraph { places, ..Paragraph::default() });
         let number = self.has_numbers.then(|| format!("{}.{index}", heading.unwrap_or(0) + 1));
         let sentences = Vec::from_iter((0..self.rng.usize(1..=2)).map(|_| self.sentence(run, index)));
         Vec::from_iter(number.into_iter().chain(sentences)).join(" ")
@@ -124,6 +140,7 @@ impl Story {
                 let gone = self.paragraphs_of(&lines[unit.clone()]);
                 let sentences = self.record.sentences.iter_mut().filter(|it| gone.contains(&it.paragraph));
                 sentences.for_each(|it| it.deleters |= run);
+                self.record.rearrangers |= if line.is_heading { run } else { 0 };
                 ("deletes", hands.delete(start..lines[unit.end - 1].range.end))
             }
             3..9 => self.relocate(hands, lines, unit, run).unwrap_or_else(|| self.deed(hands, lines, run, is_race)),
@@ -167,10 +184,11 @@ impl Story {
         };
         let is_last = !self.missing.is_empty() && unit.end < lines.len() && self.rng.bool();
         let to = self.rng.choice(Vec::from_iter((if is_last { lines.len() } else { 1 }..=lines.len()).filter(fits)))?;
-        let heading = self.heading_of(&lines[..to]);
+        let (heading, seen) = (self.heading_of(&lines[..to]), self.in_effect() | run);
         for own in self.paragraphs_of(&lines[unit.start..=unit.start]) {
-            self.record.paragraphs[own].places.push((run, heading));
+            self.record.paragraphs[own].places.push(Place { mover: run, heading, seen });
         }
+        self.record.rearrangers |= run;
         let range = lines[unit.start].range.start..lines[unit.end - 1].range.end;
         let (way, edits) = hands.relocate(range, lines[to - 1].range.end + self.gap.len());
         let way = format!("(q{} after q{}) {way}", lines[unit.start].sentences[0], lines[to - 1].sentences[0]);
@@ -178,6 +196,10 @@ impl Story {
             self.focus = if to > unit.start { to - unit.len() } else { to };
         }
         Some(("moves lines near", (way, edits)))
+    }
+
+    fn in_effect(&self) -> Runs {
+        (0..).zip(&self.runs).map(|(number, (_, revert))| Runs::from(revert.is_none()) << number).sum()
     }
 
     fn paragraph_of(&self, line: &Line) -> usize {
@@ -221,8 +243,12 @@ impl Story {
             reported.extend(kept.iter().flat_map(|it| sentences_in(&it.text)));
             marked.extend(self.peers.engine.beside(REVIEWER, review).iter().flat_map(|it| sentences_in(it)));
         }
-        let away = (0..).zip(&self.runs).map(|(number, (_, revert))| Runs::from(revert.is_some()) << number).sum();
-        self.record.judge(&(text + self.missing), self.gap, away, [&reported, &marked])
+        let away = ((1 << self.runs.len()) - 1) ^ self.in_effect();
+        match self.record.judge(&(text + self.missing), self.gap, away, [&reported, &marked]) {
+            Err((Flaw::Guessed, paragraph)) => self.guessed = Some(paragraph),
+            verdict => return verdict,
+        }
+        Ok(())
     }
 }
 

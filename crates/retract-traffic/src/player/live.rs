@@ -252,7 +252,9 @@ impl Player {
             // The text alone does not tell one typist's space from the other's.
             let kept = self.peers.engine.caret(pair[who].peer()).filter(|_| pair[0].peer() != pair[1].peer());
             let word = pair[who].stretch().split_inclusive(|c| *c == ' ').next_back().unwrap_or_default();
-            let kept = kept.filter(|&at| page.get(..at).is_some_and(|it| it.ends_with(word)));
+            let solid = |text: &[char]| Vec::from_iter(text.iter().copied().filter(|&c| c != ' '));
+            let has_all = |it: &[char]| it.ends_with(word) && solid(it).ends_with(&solid(pair[who].stretch()));
+            let kept = kept.filter(|&at| page.get(..at).is_some_and(has_all));
             kept.map(|at| (at, None)).or_else(|| follow(&meant, carets[index], pair[who].stretch(), page))
         });
         let best = places.reduce(|best, next| if next.1 > best.1 { next } else { best });

@@ -68,8 +68,8 @@ impl Player {
         }
         // An exact undo must hide again whatever had stayed away, and that was judged then.
         let peers = if self.apart { peer..peer + 1 } else { 0..PEERS };
-        let showed = self.watch.standing[peers.clone()].iter().flatten().copied().filter(|_| !is_back).collect();
-        let (faults, standing) = self.audit(&*self.peers.engine, peer, peer, &showed)?;
+        let showed = if is_back { &[] } else { &self.watch.standing[peers.clone()] };
+        let (faults, standing) = self.audit(&*self.peers.engine, peer, peer, showed)?;
         faults.into_iter().for_each(|fault| self.breach(Some(fault)));
         self.watch.standing[peers].fill(standing);
         Ok(())
@@ -86,10 +86,11 @@ impl Player {
         engine: &dyn Engine,
         replica: Peer,
         peer: Peer,
-        showed: &BTreeSet<LetterId>,
+        showed: &[BTreeSet<LetterId>],
     ) -> Result<(Vec<Fault>, BTreeSet<LetterId>), Fault> {
         let audit = Audit::new(&self.ledger, self.views[peer], &chars(&engine.text(replica)));
-        let mut faults = vec![audit.hidden(|letter| showed.contains(&letter)), audit.uncontested()];
+        let mut faults =
+            vec![showed.iter().find_map(|on_one| audit.hidden(|it| on_one.contains(&it))), audit.uncontested()];
         if audit.has_formed_words() {
             faults.push(audit.unmarked(&engine.merged(replica)));
         }
@@ -112,9 +113,9 @@ impl Player {
     /// The same for the latecomer, whose copy of the latest review raced the edits before it.
     pub(super) fn watch_race(&mut self, engine: &dyn Engine) -> Result<(), Fault> {
         if self.watch.is_on {
-            let (text, none) = (engine.text(LATECOMER), BTreeSet::new());
+            let text = engine.text(LATECOMER);
             let is_back = self.watch.texts.get(&self.taken()) == Some(&text);
-            let showed = if is_back { &none } else { &self.watch.standing[REVIEWER] };
+            let showed = if is_back { &[] } else { &self.watch.standing[REVIEWER..=REVIEWER] };
             let (faults, _) = self.audit(engine, LATECOMER, REVIEWER, showed)?;
             faults.into_iter().map(by("raced, it", &text)).for_each(|fault| self.breach(Some(fault)));
         }

@@ -11,6 +11,9 @@ use crate::numerals::spell;
 use crate::read::bullet;
 use crate::{LONGEST_LABEL, Map, label};
 
+/// A list that begins further than this from the next number is not meant to go on from the one above.
+const MOST_MISCOUNTED: u32 = 5;
+
 /// A paragraph's place in its list.
 #[derive(Clone, Copy, Debug)]
 pub struct Number {
@@ -62,6 +65,23 @@ impl Layout<'_> {
     fn listing(&self, line: &Line) -> Listing {
         let fields = self.list_fields(line).map(|(_, field)| field).collect();
         Listing { part: line.path[0], look: line.look, fields }
+    }
+
+    /// Files often go on from one list with another that begins at the next number. A paragraph more or fewer above then
+    /// doubles or skips a number. Gives each such line, with the number above it and its own.
+    pub(super) fn broken_counts(&self) -> impl Iterator<Item = (&Line, [String; 2])> {
+        let (mut begun, mut last) = (FxHashSet::default(), FxHashMap::default());
+        self.lines.iter().filter_map(move |line| {
+            let own = line.number.filter(|it| !it.is_bullet(self.map))?;
+            let level = self.map.level(own.list, own.level)?;
+            let is_first = begun.insert((own.list, own.level));
+            let above = last.insert((line.path[0], own.level, &level.format, &level.text), own).filter(|_| is_first)?;
+            let ([before, count], list) =
+                ([above, own].map(|it| it.counts[it.level]), &self.map.lists[own.list as usize]);
+            let is_fixed = count > 1 && count == list.restarts[own.level].unwrap_or(level.start);
+            let is_near = (1..=MOST_MISCOUNTED).contains(&count.abs_diff(before.saturating_add(1)));
+            (is_fixed && is_near).then(|| (line, [above, own].map(|it| it.printed(self.map))))
+        })
     }
 
     pub(super) fn count(&mut self) {

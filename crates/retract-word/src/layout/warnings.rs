@@ -33,11 +33,12 @@ fn list_of(paragraph: &Mark) -> Option<u32> {
 impl Layout<'_> {
     /// In the order of the text.
     pub fn warnings(&self) -> Vec<Warning> {
-        let kinds: [&mut dyn Iterator<Item = _>; 4] = [
+        let kinds: [&mut dyn Iterator<Item = _>; 5] = [
             &mut self.of_fields(),
             &mut self.of_hidden_text(),
             &mut self.of_citations(),
             &mut self.of_unread_content(),
+            &mut self.of_broken_counts(),
         ];
         let all = kinds.into_iter().flat_map(|found| found.take(MOST));
         let mut all = Vec::from_iter(all.map(|(kind, at, message)| Warning { kind, message, at: Some(at) }));
@@ -65,6 +66,17 @@ impl Layout<'_> {
                 }
                 _ => None,
             }
+        })
+    }
+
+    fn of_broken_counts(&self) -> impl Iterator<Item = (WarningKind, u32, String)> {
+        self.broken_counts().map(|(line, [last, own])| {
+            let message = format!(
+                "The number {} follows {}, since the file begins a new list there. In Word, choose Continue Numbering on it.",
+                quoted(&own),
+                quoted(&last)
+            );
+            (WarningKind::BrokenCount, self.tokens[line.tokens.start].at, message)
         })
     }
 

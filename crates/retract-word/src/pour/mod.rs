@@ -122,9 +122,14 @@ pub fn export_text(export: &Export) -> Result<Exported, Error> {
 
 /// Where such a document's lists go out with other numbers than are typed, which only its reader can tell from ordinals.
 pub fn text_warnings(state: &State) -> Vec<Warning> {
+    recounted_lists(state, |_| true)
+}
+
+/// Names each by its second item, if it `is_wanted` by the byte at which that begins.
+fn recounted_lists(state: &State, is_wanted: impl Fn(usize) -> bool) -> Vec<Warning> {
     let (text, mut chars, mut done) = (state.text(), 0, 0);
     let mut firsts = Vec::from_iter(blocks::shown_numbers(text, state.dialect));
-    firsts.retain(|&(start, (end, shown))| text[start..end].parse() == Ok(shown.wrapping_sub(1)));
+    firsts.retain(|&(start, (end, shown))| text[start..end].parse() == Ok(shown.wrapping_sub(1)) && is_wanted(start));
     firsts.sort_unstable();
     let warning = |(start, (end, shown))| {
         chars += text[std::mem::replace(&mut done, start)..start].chars().count() as u32;
@@ -138,6 +143,14 @@ pub fn text_warnings(state: &State) -> Vec<Warning> {
     firsts.into_iter().take(MOST_WARNINGS).map(warning).collect()
 }
 
+/// Those of the [`text_warnings`] whose lists look like ordinals, as in `1. Ebene Nord` above `1. Ebene Süd`.
+pub fn doubtful_lists(state: &State) -> Vec<Warning> {
+    let doubtful = retract_prose::outline(state.text()).into_iter().filter(|it| it.may_be_ordinal);
+    let starts = rustc_hash::FxHashSet::from_iter(doubtful.map(|it| it.span.bytes.start));
+    let line_start = |byte: usize| state.text()[..byte].trim_end_matches([' ', '\t', '\u{feff}']).len();
+    recounted_lists(state, |byte| (line_start(byte)..=byte).any(|at| starts.contains(&at)))
+}
+
 /// [`crate::compare`] for such a document.
 pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
     let mut reply = compare_words_and_formats(base, returned)?;
@@ -146,6 +159,13 @@ pub fn compare_text(base: &State, returned: &Opened) -> Result<Reply, Error> {
         reply.not_applied.sort_by_key(|entry| entry.at);
     }
     Ok(reply)
+}
+
+/// The first line that release 492499d6 would expect with other words, and so take for changed when the file comes back.
+pub fn line_misread_earlier(state: &State) -> Option<String> {
+    let mut earlier = (state.dialect == Dialect::Markdown).then(|| state.clone())?;
+    earlier.dialect = Dialect::Second;
+    missent_lines(&earlier).first().map(|line| quoted(&line.text))
 }
 
 /// The lines that went out with other words than the text has, as they were sent.

@@ -55,13 +55,11 @@ pub struct Export<'a> {
     pub stamp: Option<&'a str>,
     /// It goes to someone who did not write the document's file, and so without what no view shows of that.
     pub is_for_stranger: bool,
-    /// Release e710879b may take the reply. It knows paragraphs by the names of their styles, so those stay.
-    pub keeps_styles: bool,
 }
 
 impl<'a> Export<'a> {
     pub fn clean(now: &'a State) -> Self {
-        Self { now, base: None, authors: &[], threads: &[], stamp: None, is_for_stranger: false, keeps_styles: false }
+        Self { now, base: None, authors: &[], threads: &[], stamp: None, is_for_stranger: false }
     }
 }
 
@@ -107,7 +105,7 @@ pub fn export(file: &[u8], map: &Map, export: &Export) -> Result<Exported, Error
         }
     }
     parcel.shown_properties = shown_properties(&job);
-    parcel.namer = export.is_for_stranger.then(|| map.details.namer.clone().keeping_styles(export.keeps_styles));
+    parcel.namer = export.is_for_stranger.then(|| map.details.namer.clone());
     let main = &map.stories[0].name;
     if !anchors.threads.is_empty() {
         let [comments, extended] = comments::parts(&anchors.threads);

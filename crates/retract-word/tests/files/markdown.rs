@@ -261,7 +261,7 @@ fn whatever_they_do_to_paragraphs_goes_out_again_as_they_wrote_it_and_our_notes_
     });
 }
 
-const AS_TYPED: [&str; 11] = [
+const AS_TYPED: [&str; 12] = [
     "Party <A> repays Party <B>, <S>, <I> and <u> on demand.",
     "Enter <code>, <details> and <TABLE>, or ask <HR> in <BR>.",
     "If a <p and q=r> holds, write </b>.",
@@ -273,6 +273,7 @@ const AS_TYPED: [&str; 11] = [
     "1. ledna\n1. července",
     "1. 4. 2031\n1. 7. 2031",
     "1. Quartal 2031\n1. Quartal 2032",
+    "1. Etage links\n1. Etage rechts\n1. Etage hinten",
 ];
 
 #[test]
@@ -292,8 +293,8 @@ fn letters_dates_and_addresses_go_out_as_typed() {
 
 #[test]
 fn a_list_that_goes_out_with_other_numbers_is_named_once() {
-    let counted = state(&["1. Etage links\n1. Etage rechts\n1. Etage hinten\n"]);
-    assert_eq!(Draft::read(&clean(&counted)).text(), "1. Etage links\n2. Etage rechts\n3. Etage hinten\n");
+    let counted = state(&["1. Ebene links\n1. Ebene rechts\n1. Ebene hinten\n"]);
+    assert_eq!(Draft::read(&clean(&counted)).text(), "1. Ebene links\n2. Ebene rechts\n3. Ebene hinten\n");
     assert_eq!(Vec::from_iter(text_warnings(&counted).iter().map(|it| it.at)), [Some(15)]);
     let escaped = state(&[&counted.text().replace("1.", "1\\.")]);
     assert_eq!(

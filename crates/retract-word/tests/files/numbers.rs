@@ -1,6 +1,6 @@
 //! Automatic numbers, and the references to them.
 
-use retract_word::{WarningKind, open};
+use retract_word::{Layout, View, WarningKind, open};
 
 use crate::build::*;
 use crate::drafting::Draft;
@@ -198,4 +198,29 @@ fn counts_and_lettered_notes_follow_a_deletion_in_a_stored_map() {
     for view in [view, Draft::read(&now.clean()).numbered()] {
         assert!(view.starts_with("See Schedule 1\nSchedule 1[c]\n"), "{view}");
     }
+}
+
+#[test]
+#[should_panic = "it counts in its old list"]
+fn a_moved_clause_stays_in_its_new_list_when_its_neighbours_there_are_deleted() {
+    let body = [item(1, 0, "Scope."), item(1, 0, "Fees."), p("SCHEDULE 1"), item(2, 0, "Help."), p("Signed.")];
+    let kinds = levels(0, &[("decimal", "%1.")]) + &levels(1, &[("decimal", "%1.")]);
+    let file = File::new(&body.concat()).part("numbering", &(kinds + &list(1, 0, "") + &list(2, 1, "")));
+    let moved = Draft::of(&file).move_before("Fees.\n", "Help.");
+    let numbered = |draft: &Draft| {
+        let (mut state, at) = (draft.state(), draft.find("Fees.\n"));
+        state.moved.push(at.start as u32..at.end as u32);
+        state.relisting = state.moved.clone();
+        Layout::new(&draft.opened.map, &state).view(View::Numbered, 0..u32::MAX)
+    };
+    assert_eq!(numbered(&moved), "1. Scope.\nSCHEDULE 1\n1. Fees.\n2. Help.\nSigned.\n");
+    assert!(numbered(&moved.replace("Help.\n", "")).contains("1. Fees."), "it counts in its old list");
+}
+
+#[test]
+#[should_panic = "it has no number"]
+fn a_clause_in_a_text_box_shows_its_number() {
+    let shown = Draft::of(&File::new(&p(&text_box(&item(1, 0, "Fees.")))).part("numbering", &clauses())).numbered();
+    assert!(shown.contains("Fees."), "{shown}");
+    assert!(shown.contains("1. Fees."), "it has no number");
 }

@@ -63,3 +63,12 @@ fn a_citation_does_not_mean_a_step_of_the_help_page() {
     assert_eq!(own.replace("Fees are due.\n", "").warnings(), [WarningKind::TypedReference]);
     assert_eq!(draft("See item 2 of Schedule A.").replace("Sign.\n", "").warnings(), [WarningKind::TypedReference]);
 }
+
+#[test]
+#[should_panic = "its highlight goes untracked"]
+fn a_redline_keeps_or_tracks_the_highlight_of_what_is_left_of_a_placeholder() {
+    let base = Draft::of(&File::new(&p(&lit("[Acme name]"))));
+    let redline = base.clone().replace("[", "").replace("name]", "Ltd").redline(&base, "Ann");
+    let is_tracked = File::unpack(&redline).text("word/document.xml").contains("rPrChange");
+    assert!(is_tracked || highlighted(&Draft::read(&redline)).contains("Acme"), "its highlight goes untracked");
+}

@@ -11,7 +11,7 @@ use base64::prelude::BASE64_STANDARD;
 use retract_client::api;
 use retract_service::files::{names_word, other_format};
 
-use super::{Action, Context, DocName, render, word};
+use super::{Action, Context, DocName, find_matter_if, render, word};
 use crate::connect::{all_docs, short};
 use crate::draft::write_file;
 use crate::terminal::{self, brief, count, line, say};
@@ -35,8 +35,10 @@ pub fn read_file(path: &Path, encoding: Option<String>) -> Result<api::File> {
 
 #[derive(clap::Args)]
 pub struct Import {
-    /// A Word, Markdown or plain text file, or - for standard input
-    file: PathBuf,
+    /// A Word, Markdown or plain text file, or - for standard input. Several files or a folder are titled by their
+    /// names, and importing them again makes no second copies.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     /// The file's encoding, such as windows-1252, unless it starts with a byte-order mark [default: utf-8]
     #[arg(long)]
     encoding: Option<String>,
@@ -49,6 +51,9 @@ pub struct Import {
     /// Restrict it to you and these authors
     #[arg(long, value_name = "AUTHORS", value_delimiter = ',')]
     only: Option<Vec<String>>,
+    /// Put it in this matter
+    #[arg(long, conflicts_with = "into")]
+    matter: Option<String>,
     /// Who sent this Word file
     #[arg(long, value_name = "NAME")]
     from: Option<String>,
@@ -65,7 +70,15 @@ pub struct Import {
 
 impl Action for Import {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let (file, title, from) = (read_file(&self.file, self.encoding)?, self.title.unwrap_or_default(), self.from);
+        let matter = find_matter_if(&context.client, self.matter.as_deref()).await?;
+        let (from, replicas, authors) = (self.from.clone(), self.replicas, self.only);
+        let common = api::CreateDoc { from, replicas, authors, matter, ..Default::default() };
+        let path = &self.files[0];
+        if self.files.len() > 1 || path.is_dir() {
+            ensure!(self.title.is_none() && self.into.is_none(), "--title and --into are for a single file");
+            return super::folders::import(context, &self.files, self.encoding, common).await;
+        }
+        let (file, title, from) = (read_file(path, self.encoding)?, self.title.unwrap_or_default(), self.from);
         if let Some(doc) = self.into {
             let (doc, _) = context.find(&DocName { doc, stale: false }).await?;
             let (docx, from, base, dry_run) = (file.data, from.unwrap_or_default(), self.base, self.dry_run);
@@ -76,16 +89,9 @@ impl Action for Import {
             )
             .await;
         }
-        let request = api::CreateDoc {
-            title,
-            file: Some(file),
-            from,
-            replicas: self.replicas,
-            authors: self.only,
-            ..Default::default()
-        };
+        let request = api::CreateDoc { title, file: Some(file), ..common };
         let created = context.client.create(request).await;
-        let (_, created) = created.with_context(|| format!("cannot import {}", self.file.display()))?;
+        let (_, created) = created.with_context(|| format!("cannot import {}", path.display()))?;
         word::warn(&created.warnings);
         context.receipt(&created, created.saved, |api::DocCreated { id, title, chars, runs, .. }| {
             for run in runs {
@@ -106,16 +112,21 @@ pub struct List {
     words: Vec<String>,
     #[arg(long, default_value_t = 50)]
     limit: u32,
+    /// Only those in this matter
+    #[arg(long)]
+    matter: Option<String>,
+    /// List the trash
+    #[arg(long)]
+    trashed: bool,
 }
 
 impl Action for List {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let q = (!self.words.is_empty()).then(|| self.words.join(" "));
-        let query = api::ListDocs { q, ..Default::default() };
+        let matter = find_matter_if(&context.client, self.matter.as_deref()).await?;
+        let query = api::ListDocs { q, matter, trashed: self.trashed, ..Default::default() };
         let list = all_docs(&context.client, query, self.limit as usize).await?;
-        if !list.whole && !list.unreachable.is_empty() {
-            render::warn(&format!("no full answer from {}, so the list may be short", list.unreachable.join(", ")));
-        }
+        render::warn_if_short(list.whole, &list.unreachable);
         context.print(&list, |list| {
             if list.docs.is_empty() {
                 return say!("No documents. Make one with `retract import FILE`.");

@@ -13,7 +13,7 @@ use crate::terminal::say;
 pub struct Edit {
     #[command(flatten)]
     doc: DocName,
-    /// The passage as it stands, which must match once
+    /// The passage as it stands, which without --all must match once
     #[arg(allow_hyphen_values = true)]
     find: String,
     /// What it should say
@@ -22,15 +22,50 @@ pub struct Edit {
     /// Look only in this clause
     #[arg(long)]
     clause: Option<String>,
+    /// Replace every match
+    #[arg(long)]
+    all: bool,
     /// What to call the run that holds this edit
     #[arg(long, default_value = "")]
     label: String,
+    /// A name that the run shares with others, such as one rule of a playbook
+    #[arg(long)]
+    task: Option<String>,
+    /// Why, for reviewers. It is never exported.
+    #[arg(long, allow_hyphen_values = true)]
+    note: Option<String>,
+    /// With an agent's token: make the change also where a person has taken it back
+    #[arg(long)]
+    again: bool,
+    /// Show what would change, and write nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 impl Action for Edit {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let quote = api::Quote { find: self.find, replace: self.replace, clause: self.clause };
-        write(context, &self.doc, self.label, api::Edit::Quote(quote)).await
+        let quote = api::Quote {
+            clause: self.clause,
+            all: self.all,
+            again: self.again,
+            ..api::Quote::new(self.find, self.replace)
+        };
+        let edit = api::Edit::Quote(quote).with_note(self.note);
+        if !self.dry_run {
+            return write(
+                context,
+                &self.doc,
+                api::OpenRun { label: self.label, task: self.task, ..Default::default() },
+                edit,
+            )
+            .await;
+        }
+        let (doc, _) = context.find(&self.doc).await?;
+        let tried = doc.edit(api::EditRequest { edits: vec![edit], dry_run: true, ..Default::default() }).await?;
+        context.print(&tried, |tried| {
+            render::hunks(tried.hunks.as_deref().unwrap_or_default());
+            say!("This was a dry run. Nothing was written.");
+        })
     }
 }
 
@@ -73,11 +108,12 @@ impl Action for Move {
             before: place(self.before_clause, self.before),
             after: place(self.after_clause, self.after),
         };
-        write(context, &self.doc, self.label, api::Edit::Relocate(edit)).await
+        write(context, &self.doc, api::OpenRun { label: self.label, ..Default::default() }, api::Edit::Relocate(edit))
+            .await
     }
 }
 
-async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit) -> Result<ExitCode> {
+async fn write(context: &Context, name: &DocName, run: api::OpenRun, edit: api::Edit) -> Result<ExitCode> {
     let (doc, _) = context.find(name).await?;
     // A refusal must not leave an empty run behind.
     let check = || async {
@@ -93,7 +129,7 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
         Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
     };
     found_anywhere(&doc, check).await?;
-    write_in_run(context, &doc, label, edit).await
+    write_in_run(context, &doc, run, edit).await
 }
 
 /// A restore takes no `time:`, so this names that version.
@@ -106,7 +142,7 @@ async fn without_time(doc: &Doc, mut edit: api::Edit) -> retract_client::Result<
     Ok(edit)
 }
 
-pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, edit: api::Edit) -> Result<ExitCode> {
+pub(super) async fn write_in_run(context: &Context, doc: &Doc, run: api::OpenRun, edit: api::Edit) -> Result<ExitCode> {
     let (done, needless) = match &edit {
         api::Edit::Relocate(edit) if edit.moved.find.is_none() => {
             ("Moved, without renumbering,", "it is there already")
@@ -117,7 +153,7 @@ pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, ed
     };
     // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
     let wait_ms = Some(250);
-    let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;
+    let opened = doc.open_run(api::OpenRun { wait_ms, ..run }).await?;
     // The run may have opened on another peer, which lacks what the first could not save.
     let (run, base) = (Some(opened.run.clone()), Some(opened.version.clone()));
     let edited = match without_time(&doc.after(&opened.version), edit).await {
@@ -131,8 +167,12 @@ pub(super) async fn write_in_run(context: &Context, doc: &Doc, label: String, ed
         render::warn(&format!("the run is still open: {error}"));
     }
     let passages = doc.after(&edited.version).redline(&edited.run).await.map(|redline| redline.passages);
+    edited.warnings.iter().for_each(|warning| render::warn(&warning.message));
     context.receipt(&edited, edited.saved, |edited| {
-        if !edited.changed && edited.left.is_empty() {
+        for api::Skipped { text, reverted_by: by, .. } in &edited.skipped {
+            say!("Left {text:?} where {} has taken that change back.", render::author(&by.author, by.kind));
+        }
+        if !edited.changed && edited.left.is_empty() && edited.skipped.is_empty() {
             return say!("Nothing changed: {needless}.");
         }
         passages.unwrap_or_default().iter().for_each(|passage| say!("  {}", render::passage(passage)));

@@ -84,11 +84,15 @@ impl<'a> Marks<'a> {
     /// A spot with all that is needed to settle it. `passage` gives the words around it.
     pub fn card(&self, spot: &api::Spot, passage: Option<&api::Passage>) {
         let around = passage.filter(|passage| passage.present == spot.present);
-        let reading = |text: &str| match around {
-            Some(passage) => render::in_context(&passage.before, &paint(STRONG, line(text)), &passage.after),
+        let reading = |text: &str, lost_before: u32, lost_after: u32| match around {
+            Some(api::Passage { before, after, .. }) => {
+                let before = (0..lost_before).fold(&before[..], |rest, _| rest.strip_suffix(' ').unwrap_or(rest));
+                let after = (0..lost_after).fold(&after[..], |rest, _| rest.strip_prefix(' ').unwrap_or(rest));
+                render::in_context(before, &paint(STRONG, line(text)), after)
+            }
             None => paint(STRONG, quoted(text, usize::MAX)),
         };
-        self.spot(spot, &reading(&spot.present));
+        self.spot(spot, &reading(&spot.present, 0, 0));
         if spot.original != spot.written {
             let (original, written) = (quoted(&spot.original, usize::MAX), quoted(&spot.written, usize::MAX));
             say!("        It said {original}, and the run wrote {written}.");
@@ -96,7 +100,8 @@ impl<'a> Marks<'a> {
         for &action in &spot.actions {
             let outcome = spot.outcomes.iter().find(|outcome| outcome.action == action);
             let (name, effect) = wording(action);
-            say!("        {name:<9} {}", outcome.map_or(effect.into(), |outcome| reading(&outcome.text)));
+            let result = outcome.map(|it| reading(&it.text, it.spaces_before, it.spaces_after));
+            say!("        {name:<9} {}", result.unwrap_or(effect.into()));
             removals(outcome.map_or(&[], |outcome| &outcome.removes));
         }
     }

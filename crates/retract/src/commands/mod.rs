@@ -1,9 +1,12 @@
 //! The client commands. Each makes its calls, then prints the reply for people or as JSON.
 
+mod across;
 mod comments;
 mod documents;
 mod editing;
+mod folders;
 pub mod marks;
+mod matters;
 mod places;
 pub mod render;
 mod reverting;
@@ -11,6 +14,7 @@ mod review;
 mod share;
 mod status;
 mod sweep;
+mod users;
 mod versions;
 mod when;
 mod word;
@@ -20,11 +24,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use retract_client::{Client, Doc, api};
+use retract_peer::access::Kind;
 
 use crate::connect::{Connection, Gone, find_doc};
 use crate::terminal::{self, say};
 use crate::written::Memory;
 pub use documents::read_file;
+pub use matters::find_matter_if;
 
 /// The exit code of a command that did its work, but found something unsaved, unsafe or unfinished.
 pub const NOT_SAFE: u8 = 3;
@@ -33,7 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a document from a text or Markdown file
+    /// Make documents from Word, Markdown or text files, or bring in a reply
     Import(Call<documents::Import>),
     /// List documents, the latest changed first
     #[command(visible_alias = "ls")]
@@ -41,12 +47,16 @@ pub enum Command {
     /// Print a document or one clause
     #[command(visible_alias = "cat")]
     Print(Call<documents::Print>),
-    /// Write a document's exact bytes to a file
+    /// Write a document to a text or Word file
     Export(Call<documents::Export>),
+    /// Say who sent the Word file that a document was imported from
+    Sender(Call<word::Sender>),
     /// List a document's headings and numbered clauses
     Outline(Call<documents::Outline>),
     /// Find a phrase in a document
     Search(Call<documents::Search>),
+    /// Find a phrase in all documents
+    Grep(Call<across::Grep>),
     /// Replace a quoted passage
     Edit(Call<editing::Edit>),
     /// Move a clause or a quoted passage, with its authors and history
@@ -55,6 +65,21 @@ pub enum Command {
     Rename(Call<documents::Rename>),
     /// Show or change who can open a document
     Share(Call<share::Share>),
+    /// List the runs of agents and outsiders that wait for a reviewer, in all documents
+    Review(Call<across::Review>),
+    /// Make and list matters, and change their members and walls
+    #[command(subcommand)]
+    Matter(matters::Command),
+    /// Put documents in a matter
+    File(Call<matters::File>),
+    /// Put documents in the trash, or take them out
+    Trash(Call<matters::Trash>),
+    /// List those who have signed in, or disable one
+    #[command(subcommand)]
+    User(users::Command),
+    /// Make and list tokens for agents that work for you
+    #[command(subcommand)]
+    Agent(users::AgentCommand),
     /// List a document's runs, the newest first
     Runs(Call<review::Runs>),
     /// Show what a run changed, as a redline
@@ -74,7 +99,7 @@ pub enum Command {
     Versions(Call<versions::Versions>),
     /// Show what changed between two versions, and who changed it
     Diff(Call<versions::Diff>),
-    /// Make the text that of an earlier version, in a run that can be taken back
+    /// Restore an earlier version, by a revert that can be undone
     Rollback(Call<versions::Rollback>),
     /// Take back a run, a part of one, or an author's runs in one document
     Revert(Call<reverting::Revert>),
@@ -106,6 +131,9 @@ pub struct Call<T: clap::Args> {
 }
 
 trait Action: clap::Args {
+    /// Of the token that is made for the cluster of `retract up`.
+    const KIND: Kind = Kind::Person;
+
     async fn run(self, context: &Context) -> Result<ExitCode>;
 }
 
@@ -132,12 +160,20 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::List(call) => call.run().await,
         Command::Print(call) => call.run().await,
         Command::Export(call) => call.run().await,
+        Command::Sender(call) => call.run().await,
         Command::Outline(call) => call.run().await,
         Command::Search(call) => call.run().await,
+        Command::Grep(call) => call.run().await,
         Command::Edit(call) => call.run().await,
         Command::Move(call) => call.run().await,
         Command::Rename(call) => call.run().await,
         Command::Share(call) => call.run().await,
+        Command::Review(call) => call.run().await,
+        Command::Matter(command) => command.run().await,
+        Command::File(call) => call.run().await,
+        Command::Trash(call) => call.run().await,
+        Command::User(command) => command.run().await,
+        Command::Agent(command) => command.run().await,
         Command::Runs(call) => call.run().await,
         Command::Show(call) => call.run().await,
         Command::Accept(call) => call.run().await,
@@ -161,7 +197,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 #[expect(private_bounds, reason = "only this module runs a call")]
 impl<T: Action> Call<T> {
     async fn run(self) -> Result<ExitCode> {
-        let result = match self.connection.client(retract_peer::access::Kind::Person) {
+        let result = match self.connection.client(T::KIND) {
             Ok(client) => {
                 let context =
                     Context { client: client.patience(PATIENCE), memory: self.connection.memory(), json: self.json };

@@ -13,6 +13,12 @@ pub fn warn(message: &str) {
     anstream::eprintln!("{} {}", paint(NOTICE, "warning:"), line(message));
 }
 
+pub fn warn_if_short(is_whole: bool, unreachable: &[String]) {
+    if !is_whole && !unreachable.is_empty() {
+        warn(&format!("no full answer from {}, so the list may be short", unreachable.join(", ")));
+    }
+}
+
 pub fn error(error: &api::Error, takes_stale: bool) {
     anstream::eprintln!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
     error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));

@@ -145,6 +145,7 @@ pub(super) fn passage(passage: &api::Passage) {
         let words = if part.written.is_empty() { format!("deleting {}", part.original) } else { part.written.clone() };
         say!("          {} {}", paint(GOOD, format_args!("{} accepted only:", brief(&part.by, 40))), line(&words));
     }
+    passage.notes.iter().for_each(|note| say!("          {} {}", paint(FAINT, "note:"), line(note)));
     if passage.moved_from.is_some() && passage.original.trim() != passage.written.trim() {
         say!("          {} {}", paint(NOTICE, "was:"), brief(passage.original.trim(), 120));
     }

@@ -47,7 +47,13 @@ impl Action for Share {
             about.authors = doc.access(&Default::default()).await?.authors;
         }
         context.receipt(&about, saved, |about| {
-            say!("“{}” is open to {}.", line(&about.title), who(about.authors.as_deref()));
+            let matters = Vec::from_iter(about.matters.iter().map(|it| crate::connect::short(it))).join(" and ");
+            let open_to = match about.authors.as_deref() {
+                authors if matters.is_empty() => who(authors),
+                None => format!("the members of the matter {matters}"),
+                authors => format!("{}, as far as they are members of the matter {matters}", who(authors)),
+            };
+            say!("“{}” is open to {open_to}.", line(&about.title));
             say!("{}", line(&crate::editor::link(&context.client.url(), &[("doc", &about.id)])));
         })
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use retract_client::{Client, Error, api};
+use retract_peer::Level;
 
 use super::{Action, Context, NOT_SAFE, render};
 use crate::connect::short;
@@ -52,6 +53,7 @@ impl Action for Status {
             peers(status, self.all);
             levels(status);
             name_the_sick(&status.peers);
+            advice_on_cores(status).iter().for_each(|advice| say!("\n{advice}"));
             at_risk(&status.at_risk);
             status.twins.iter().for_each(twin);
             status.outsiders.iter().for_each(outsider);
@@ -153,6 +155,20 @@ fn name_the_sick(peers: &[api::PeerStatus]) {
     }
 }
 
+/// Peers that share a machine have its cores between them.
+fn advice_on_cores(status: &api::ClusterStatus) -> Option<String> {
+    let is_alone = |peer: &api::PeerStatus| status.peers.iter().filter(|it| it.machine == peer.machine).count() == 1;
+    let has_more =
+        |peer: &&api::PeerStatus| peer.up && !peer.draining && peer.usable_cores > peer.cores && is_alone(peer);
+    let describe =
+        |peer: &api::PeerStatus| format!("{} uses {} of {}", line(&peer.machine), peer.cores, peer.usable_cores);
+    let servers = Vec::from_iter(status.peers.iter().filter(has_more).map(describe));
+    let advice = || {
+        format!("Some cores are unused: {}. Raise `cores` there to carry more edits.", brief(&servers.join(", "), 200))
+    };
+    (status.level >= Level::SECOND.0 && !servers.is_empty()).then(advice)
+}
+
 fn peers(status: &api::ClusterStatus, all: bool) {
     let troubled = |peer: &api::PeerStatus| {
         !peer.up
@@ -192,11 +208,11 @@ fn peers(status: &api::ClusterStatus, all: bool) {
         } else {
             line(&format!("{} ({})", peer.machine, peer.office))
         };
-        [place, line(&peer.url), state, release(peer), documents, unsaved, short, lag]
+        [place, line(&peer.url), state, release(peer), documents, unsaved, short, lag, peer.cores.max(1).to_string()]
     };
     if !listed.is_empty() {
         terminal::table(
-            ["MACHINE", "URL", "STATE", "RELEASE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"],
+            ["MACHINE", "URL", "STATE", "RELEASE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS", "CORES"],
             listed.iter().map(row),
         );
     }
@@ -311,4 +327,19 @@ fn at_risk(docs: &[api::DocAtRisk]) {
             "\nLost edits are damaged, and no replica has them. Restore a backup that does, or: retract accept-loss ID"
         );
     }
+}
+
+#[test]
+fn more_cores_are_suggested_to_a_server_that_has_its_machine_to_itself() {
+    let peer = |(machine, cores, usable_cores): (&str, u32, u32)| api::PeerStatus {
+        machine: machine.into(),
+        up: true,
+        cores,
+        usable_cores,
+        ..Default::default()
+    };
+    let peers = Vec::from([("a", 1, 6), ("b", 6, 6), ("c", 1, 2), ("c", 1, 2)].map(peer));
+    let advice = |level| advice_on_cores(&api::ClusterStatus { level, peers: peers.clone(), ..Default::default() });
+    assert_eq!(advice(1), None);
+    assert_eq!(advice(2).unwrap(), "Some cores are unused: a uses 1 of 6. Raise `cores` there to carry more edits.");
 }

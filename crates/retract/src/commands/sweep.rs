@@ -7,7 +7,7 @@ use anyhow::Result;
 use retract_client::api::{self, SweptState};
 
 use super::when::Period;
-use super::{Action, Call, Context, NOT_SAFE, marks, render};
+use super::{Action, Call, Context, NOT_SAFE, find_matter_if, marks, render};
 use crate::connect::short;
 use crate::terminal::{self, BAD, STRONG, brief, count, grouped, line, paint, say};
 
@@ -43,6 +43,12 @@ pub struct Start {
     author: String,
     #[command(flatten)]
     period: Period,
+    /// Only their runs with this task
+    #[arg(long)]
+    task: Option<String>,
+    /// Only in this matter's documents
+    #[arg(long)]
+    matter: Option<String>,
     // Sets `spare_accepted`, which has its reasons.
     /// Leave the edits that a person has accepted
     #[arg(long)]
@@ -60,11 +66,23 @@ pub struct Start {
 
 impl Action for Start {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let Self { author, period, spare_accepted, dry_run, previewed, reason } = self;
+        let Self { author, period, task, matter, spare_accepted, dry_run, previewed, reason } = self;
+        let matter = find_matter_if(&context.client, matter.as_deref()).await?;
         let [since, until] = period.announce();
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
-        let request =
-            api::SweepRequest { author, since, until, spare_accepted, dry_run, previewed, reason, wait_ms, key: None };
+        let request = api::SweepRequest {
+            author,
+            since,
+            until,
+            task,
+            matter,
+            spare_accepted,
+            dry_run,
+            previewed,
+            reason,
+            wait_ms,
+            key: None,
+        };
         let started = context.client.start_sweep(request).await?;
         let Some(id) = started.sweep.clone() else {
             return context.print(&started, |sweep| report(sweep, "resume"));

@@ -95,6 +95,7 @@ impl Action for Rollback {
         let (doc, _) = context.find(&self.doc).await?;
         let label = format!("Restore {:.200}", self.to.strip_prefix("name:").unwrap_or(&self.to));
         let edit = api::Restore { restore: self.to, leave: self.all.then(Vec::new) };
-        editing::write_in_run(context, &doc, label, api::Edit::Restore(edit)).await
+        editing::write_in_run(context, &doc, api::OpenRun { label, ..Default::default() }, api::Edit::Restore(edit))
+            .await
     }
 }

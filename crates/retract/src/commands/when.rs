@@ -36,7 +36,7 @@ impl Period {
     }
 }
 
-fn parse(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse(text: &str) -> Result<Timestamp, &'static str> {
     resolve(text, &ZonedDateTime::now()).ok_or("give a time such as 2h, 09:30, 2027-01-04 or 2027-01-04T09:30Z")
 }
 

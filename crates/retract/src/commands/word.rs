@@ -1,4 +1,4 @@
-//! What `import` and `export` do with Word files.
+//! What `import`, `export` and `sender` do with Word files.
 
 use std::io::Write as _;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use retract_client::{Doc, api};
 
-use super::{Context, render};
+use super::{Action, Context, DocName, render};
 use crate::connect::short;
 use crate::draft::{try_file, write_file};
 use crate::terminal::{NOTICE, brief, count, line, paint, say};
@@ -67,10 +67,27 @@ pub async fn send(
         if exported.stripped {
             say!(
                 "The first file was not imported --from them, so this one lacks what its text does not show: the names of \
-                 its styles and bookmarks, the other choices of its lists, descriptions, tips and pictures' metadata."
+                 its styles and bookmarks, the other choices of its lists, descriptions, tips and pictures' metadata. \
+                 If they did send it, say so with `retract sender`."
             );
         }
     })
+}
+
+#[derive(clap::Args)]
+pub struct Sender {
+    #[command(flatten)]
+    doc: DocName,
+    /// They get the file back whole, with their comments
+    party: String,
+}
+
+impl Action for Sender {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, _) = context.find(&self.doc).await?;
+        let receipt = doc.name_sender(api::NameSender { from: self.party.clone(), ..Default::default() }).await?;
+        context.receipt(&receipt, receipt.saved, |_| say!("The first file came from {}.", line(&self.party)))
+    }
 }
 
 pub async fn receive(context: &Context, doc: &Doc, request: api::ImportRequest) -> Result<ExitCode> {

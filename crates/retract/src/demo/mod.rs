@@ -1,5 +1,6 @@
 //! `retract demo`: the main job on a real cluster, with the result checked on every replica.
 
+mod playbook;
 mod script;
 
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use crate::operate::{self, ClusterFile, LocalCluster};
 use crate::terminal::{self, FAINT, GOOD, STRONG, brief, count, line, paint, say};
 use script::{AGENT_EDITS, CONTESTED, LAWYERS, Script};
 
+const SAMPLE: &str = include_str!("sample.md");
 const PEERS: usize = 5;
 const AGENT: &str = "drafting-agent";
 /// The pauses between the agent's edits and between a lawyer's.
@@ -45,7 +47,7 @@ pub fn run(demo: Demo) -> Result<()> {
     let read = |path: &std::path::Path| {
         text_of(&read_file(path, None)?).map_err(|why| anyhow::anyhow!("cannot read {}: {why}", path.display()))
     };
-    let text = demo.file.as_deref().map_or_else(|| Ok(include_str!("sample.md").into()), read)?;
+    let text = demo.file.as_deref().map_or_else(|| Ok(SAMPLE.into()), read)?;
     let title = title_of(&text, &demo.file.unwrap_or_default().to_string_lossy());
     let script = Script::new(&text)?;
     let temporary = (demo.exit && demo.dir.is_none()).then(tempfile::tempdir).transpose()?;
@@ -64,6 +66,7 @@ pub fn run(demo: Demo) -> Result<()> {
         "  {}\n",
         crate::editor::link(&cluster.file().peers[0].url, &[("token", &token), ("doc", &doc), ("run", &run)])
     );
+    say!("The playbook's changes wait under Review, where equal ones are decided together.");
     let flag = if dir == operate::default_dir() { String::new() } else { format!(" --dir {}", dir.display()) };
     say!("Or, in another terminal: retract show {} {}{flag}", short(&doc), short(&run));
     say!("Ctrl-C stops the cluster.");
@@ -135,6 +138,9 @@ async fn play(cluster: &ClusterFile, script: &Script, title: String, text: Strin
     let typed = count(typed.concat().chars().count(), "character");
     say!("   The agent's words are gone, the clause is back, and the lawyers' {typed} are untouched.\n");
     kept.iter().for_each(|place| say!("  {}", marks::kept(place)));
+    say!();
+    step(6, "The agent applies a playbook of two rules to four more contracts, with one call for each.".into());
+    playbook::apply(&client(0, &operate::login_name(), Kind::Person)?, &client(0, AGENT, Kind::Agent)?).await?;
     Ok((created.id, run))
 }
 

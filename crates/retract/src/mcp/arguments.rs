@@ -31,6 +31,19 @@ fn clause<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
 pub struct ListDocuments {
     /// Only documents with all these words in their title.
     pub title: Option<String>,
+    /// Only in the matter with this ID or whole name.
+    pub matter: Option<String>,
+    /// The `cursor` of the reply before.
+    pub cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchAll {
+    /// Found in any case, and with any style of quotation marks and spaces.
+    pub phrase: String,
+    /// Only in the matter with this ID or whole name.
+    pub matter: Option<String>,
     /// The `cursor` of the reply before.
     pub cursor: Option<String>,
 }
@@ -87,8 +100,42 @@ pub struct StartRun {
     pub doc: String,
     /// What you are about to do, in a few words. The reviewer sees it.
     pub label: String,
+    /// A name that runs in many documents share, such as one rule of a playbook. Reviewers decide by it.
+    pub task: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the same run.
     pub key: Option<String>,
+}
+
+#[derive(Deserialize, Serialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateDocument {
+    pub title: String,
+    /// Markdown or plain text.
+    pub text: Option<String>,
+    /// In place of `text`: a document to begin from, such as a template. Its history and comments stay behind.
+    pub copy: Option<String>,
+    /// The ID or whole name of the matter to put it in. A copy is in that of its original.
+    pub matter: Option<String>,
+    /// Only to make a second document with the same arguments.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, Serialize, JsonSchema)]
+pub struct Writing {
+    /// From start_run. Leave it out and give a `label`, if this call is all that you do here.
+    pub run: Option<String>,
+    /// Without `run`: what you are doing, in a few words. The call gets a run of its own.
+    pub label: Option<String>,
+    /// With `label`: a name that runs in many documents share, such as one rule of a playbook.
+    pub task: Option<String>,
+    /// Why, for the reviewer. It is never exported.
+    pub note: Option<String>,
+    /// Only if your user asks: makes a change that a person has taken back.
+    #[serde(default)]
+    pub again: bool,
+    /// Shows the changes, and writes nothing.
+    #[serde(default)]
+    pub dry_run: bool,
 }
 
 #[derive(Deserialize, Serialize, JsonSchema)]
@@ -102,6 +149,11 @@ pub struct Replacement {
     /// Look only in this clause.
     #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
+    /// Replaces every match.
+    #[serde(default)]
+    pub all: bool,
+    /// Why, for the reviewer.
+    pub note: Option<String>,
 }
 
 #[derive(Deserialize, Serialize, JsonSchema)]
@@ -109,10 +161,13 @@ pub struct Replacement {
 pub struct Edit {
     /// The document's ID or whole title.
     pub doc: String,
-    /// From start_run.
-    pub run: String,
+    #[serde(flatten)]
+    pub writing: Writing,
     /// Applied in order, and all or none.
     pub edits: Vec<Replacement>,
+    /// As `all` in each of them.
+    #[serde(default)]
+    pub all: bool,
     /// Numbers in sequence each list that this changes, and makes citations follow. Do not change any of those yourself.
     #[serde(default)]
     pub renumber: bool,
@@ -131,8 +186,8 @@ pub struct Edit {
 pub struct RewriteClause {
     /// The document's ID or whole title.
     pub doc: String,
-    /// From start_run.
-    pub run: String,
+    #[serde(flatten)]
+    pub writing: Writing,
     /// The clause's number or heading.
     #[serde(deserialize_with = "clause")]
     pub clause: String,
@@ -152,8 +207,8 @@ pub struct RewriteClause {
 pub struct MoveClause {
     /// The document's ID or whole title.
     pub doc: String,
-    /// From start_run.
-    pub run: String,
+    #[serde(flatten)]
+    pub writing: Writing,
     /// The clause to move, with its sub-clauses. With `find`, only where to look for that.
     #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
@@ -187,8 +242,8 @@ pub struct MoveClause {
 pub struct AddClause {
     /// The document's ID or whole title.
     pub doc: String,
-    /// From start_run.
-    pub run: String,
+    #[serde(flatten)]
+    pub writing: Writing,
     /// The new clause, without a number. Cite other clauses by the numbers that they have now.
     pub text: String,
     /// Put it before this clause, at the same level.

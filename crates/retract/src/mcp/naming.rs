@@ -58,7 +58,7 @@ fn lacking(message: &str) -> anyhow::Error {
 }
 
 pub fn names_a_clause(edit: &api::Edit) -> bool {
-    match edit {
+    match edit.bare() {
         api::Edit::Quote(quote) => quote.clause.is_some(),
         api::Edit::Relocate(it) => {
             [&it.moved].into_iter().chain(&it.before).chain(&it.after).any(|it| it.clause.is_some())

@@ -5,26 +5,59 @@ use retract_client::{Doc, api};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::paging::{Start, next_from, page, page_of};
 use super::{BUDGET, Tools, arguments, excerpt, hunk, reply, shown};
+use crate::commands::find_matter_if;
 
 /// More entries than fit on a page.
 const FETCHED: u32 = 400;
+/// A playbook needs one search for each rule, in this many contracts.
+const FOUND_DOCUMENTS: u32 = 200;
+const SHORT: &str = "Some peers did not answer, so the list may be short.";
 
 #[tool_router(router = reading, vis = "pub(super)")]
 impl Tools {
     /// List the documents that you may read, the latest changed first.
     #[tool(annotations(read_only_hint = true))]
     async fn list_documents(&self, Parameters(call): Parameters<arguments::ListDocuments>) -> CallToolResult {
-        let query = api::ListDocs { q: call.title, cursor: call.cursor, limit: Some(50), prefix: None };
-        let listed = self.client.docs(&query).await.map(|list| {
+        let list = async {
+            let (q, matter) = (call.title, find_matter_if(&self.client, call.matter.as_deref()).await?);
+            let query = api::ListDocs { q, matter, cursor: call.cursor, limit: Some(50), ..Default::default() };
+            anyhow::Ok(self.client.docs(&query).await?)
+        };
+        let listed = list.await.map(|list| {
             let docs: Vec<_> = list.docs.iter().map(|doc| json!({ "doc": doc.id, "title": doc.title })).collect();
-            let warning = (!list.whole).then_some("Some peers did not answer, so the list may be short.");
+            let warning = (!list.whole).then_some(SHORT);
             json!({ "documents": docs, "cursor": list.next, "warning": warning })
         });
-        reply(listed.map_err(Into::into), [])
+        reply(listed, [])
+    }
+
+    /// Find a phrase in all the documents that you may read, the latest changed first. Each has its first matches.
+    #[tool(annotations(read_only_hint = true))]
+    async fn search_all(&self, Parameters(call): Parameters<arguments::SearchAll>) -> CallToolResult {
+        let (q, limit) = (call.phrase, Some(FOUND_DOCUMENTS));
+        let search = async {
+            let matter = find_matter_if(&self.client, call.matter.as_deref()).await?;
+            let query = api::SearchAll { q, matter, cursor: call.cursor, limit, ..Default::default() };
+            anyhow::Ok(self.client.search(&query).await?)
+        };
+        let found = search.await.map(|found| {
+            let mut room = BUDGET;
+            let mut entry = |doc: &api::FoundDoc| {
+                let matches = Value::from_iter(doc.matches.iter().map(excerpt));
+                room = room.saturating_sub(matches.to_string().len());
+                let title = super::clipped_to(120, &doc.title);
+                json!({ "doc": doc.id, "title": title, "total": doc.total, "matches": (room > 0).then_some(matches) })
+            };
+            let docs = Vec::from_iter(found.docs.iter().map(&mut entry));
+            let note =
+                (room == 0).then_some("The last documents are listed without their matches; `search` gives those.");
+            json!({ "documents": docs, "cursor": found.next, "note": note, "warning": (!found.whole).then_some(SHORT) })
+        });
+        reply(found, [])
     }
 
     /// List a document's headings and numbered clauses, with the length of each. Start here.

@@ -7,11 +7,20 @@
 use anyhow::Result;
 use retract_client::{Doc, api};
 
-/// Sends an edit that names its run, under a key that a retry finds again on any peer.
+/// An equal call for a run of its own that comes later than this is the next round of a playbook.
+const RETRIES_MS: u64 = 600_000;
+
+/// Sends an edit that names its run or brings one, under a key that a retry finds again on any peer.
 pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditReply> {
     // A quote means the same at any base.
     let is_rewrite = matches!(request.edits[..], [api::Edit::Rewrite(_)]);
     let mut key = key_of(&(&request.run, &request.edits, request.base.as_ref().filter(|_| is_rewrite)));
+    if request.run.is_none() {
+        key = key_of(&(key, &request.label, &request.task));
+    }
+    if request.again {
+        key = key_of(&key);
+    }
     loop {
         let reply = match doc.edit(api::EditRequest { key: Some(key.clone()), ..request.clone() }).await {
             // An earlier call differed only in what its key leaves out.
@@ -21,7 +30,9 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
             }
             reply => reply?,
         };
-        let is_meant_again = reply.undone || reply.in_base && names_other_clauses(doc, &request, &reply).await?;
+        let is_meant_again = reply.undone
+            || reply.in_base && names_other_clauses(doc, &request, &reply).await?
+            || reply.repeated && request.run.is_none() && is_next_round(doc, &request, &reply).await?;
         if !is_meant_again {
             return Ok(reply);
         }
@@ -30,11 +41,21 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
     }
 }
 
+/// After a person's revert, a call with a task does only what that person has not refused, unless it insists.
+async fn is_next_round(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
+    let is_refused = earlier.reverted_by.iter().any(|by| by.kind != api::AuthorKind::Agent);
+    if is_refused && request.task.is_some() && !request.again {
+        return Ok(true);
+    }
+    let now_ms = jiff::Timestamp::now().as_millisecond() as u64;
+    Ok(doc.run(&earlier.run).await?.started_ms + RETRIES_MS < now_ms)
+}
+
 /// Whether an agent that has seen an earlier call's result now means another clause by each name of that call. In doubt
 /// it is a repeat, whose note says to pass a new key.
 async fn names_other_clauses(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
     let (then, now) = (Some(earlier.version.clone()), &request.base);
-    for edit in &request.edits {
+    for edit in request.edits.iter().map(api::Edit::bare) {
         let name = match edit {
             api::Edit::Quote(quote) => quote.clause.as_deref(),
             api::Edit::Relocate(relocate) => relocate.moved.clause.as_deref(),

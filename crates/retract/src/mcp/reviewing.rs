@@ -117,6 +117,8 @@ fn run(run: &api::Run) -> Value {
         "outside": run.outside,
         "untracked": run.untracked.then_some(true),
         "label": run.label,
+        "task": run.task,
+        "review": run.review,
         "began": jiff::Timestamp::from_second((run.started_ms / 1000) as i64).ok().map(|time| time.to_string()),
         "edits": run.edits,
         "open": run.open,
@@ -138,6 +140,7 @@ pub(super) fn passage(passage: &api::Passage) -> Value {
         "after": passage.after,
         "contested": passage.contested.then_some(true),
         "reverted": passage.reverted.then_some(true),
+        "notes": (!passage.notes.is_empty()).then_some(&passage.notes),
         "accepted_by": passage.accepted_by,
         "accepted_part": passage.accepted_part.as_ref().map(|it| json!({ "by": it.by, "written": clipped(&it.written) })),
     })

@@ -99,7 +99,8 @@ impl ServerHandler for SigningIn {
 ///
 /// They do not go through the peer's URL, whose certificate the peer itself may have no reason to trust.
 pub fn routes(own_url: &str, api: Router) -> Router {
-    let pool = Client::in_process(own_url, move |request| call(api.clone(), request));
+    let routes = api.clone();
+    let pool = Client::in_process(own_url, move |request| call(routes.clone(), request));
     // Agents send no `Origin`, and reach a peer by any of its names. A page must be one of the peer's own.
     let config = StreamableHttpServerConfig::default()
         .disable_allowed_hosts()
@@ -107,7 +108,15 @@ pub fn routes(own_url: &str, api: Router) -> Router {
         .with_legacy_session_mode(false)
         .with_json_response(true)
         .with_max_request_body_bytes(api::limits::REQUEST_BYTES);
-    let handler = async move |request| closing_if_refused(serve(&pool, config.clone(), request).await);
+    let handler = async move |request: Request| {
+        // The access log names the agent's address.
+        let (api, address) = (api.clone(), request.headers().get(api::headers::ADDRESS).cloned());
+        let from_there = move |mut inner: axum::http::Request<_>| {
+            address.iter().for_each(|it| _ = inner.headers_mut().insert(api::headers::ADDRESS, it.clone()));
+            call(api.clone(), inner)
+        };
+        closing_if_refused(serve(&pool.clone().map(|it| it.handled_by(from_there)), config.clone(), request).await)
+    };
     Router::new().route("/mcp", axum::routing::any(handler))
 }
 

@@ -7,16 +7,38 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{BUDGET, Tools, arguments, naming, page, repeats, reviewing, shown, with_advice};
-use crate::connect::find_run;
+use super::{BUDGET, Tools, arguments, hunk, naming, page, repeats, reply, reviewing, shown, with_advice};
+use crate::commands::find_matter_if;
+use crate::connect::{find_doc, find_run};
 
 #[tool_router(router = writing, vis = "pub(super)")]
 impl Tools {
+    /// Make a new document, from text or as a copy of another.
+    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    async fn create_document(&self, Parameters(call): Parameters<arguments::CreateDocument>) -> CallToolResult {
+        let create = async {
+            let key = Some(repeats::key_of(&call));
+            let copy = match &call.copy {
+                Some(name) => Some(find_doc(&self.client, &self.memory, name, api::Read::default()).await?.1.id),
+                None => None,
+            };
+            let matter = find_matter_if(&self.client, call.matter.as_deref()).await?;
+            let (title, text) = (call.title, call.text.unwrap_or_default());
+            let request = api::CreateDoc { title, text, copy, matter, key, ..Default::default() };
+            let (_, api::DocCreated { id, title, version, saved, .. }) = self.client.create(request).await?;
+            let link = crate::editor::link(&self.client.url(), &[("doc", &id)]);
+            Ok(json!({ "doc": id, "title": title, "version": version, "saved": saved, "link": link }))
+        };
+        reply(create.await, [])
+    }
+
     /// Begin a task in a document. Your edits go into this run, which a reviewer reads and can take back as one.
     #[tool(annotations(destructive_hint = false))]
     async fn start_run(&self, Parameters(call): Parameters<arguments::StartRun>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let opened = doc.open_run(api::OpenRun { label: call.label, key: call.key, ..Default::default() }).await?;
+            let opened = doc
+                .open_run(api::OpenRun { label: call.label, task: call.task, key: call.key, ..Default::default() })
+                .await?;
             Ok(json!({ "run": opened.run, "version": opened.version }))
         })
         .await
@@ -28,9 +50,12 @@ impl Tools {
     async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, about| {
             let doc = repeats::vouched(doc, call.alone);
-            let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
-            let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write((&doc, &about), &call.run, (edits, call.renumber), call.version, call.key).await
+            let quote = |arguments::Replacement { find, replace, clause, all, note }| {
+                api::Edit::Quote(api::Quote { clause, all: all || call.all, ..api::Quote::new(find, replace) })
+                    .with_note(note)
+            };
+            let edits = call.edits.into_iter().map(quote).collect();
+            self.write((&doc, &about), call.writing, (edits, call.renumber), call.version, call.key).await
         })
         .await
     }
@@ -42,7 +67,7 @@ impl Tools {
         let result = self.on_doc(&call.doc, async |doc, about| {
             let read = Some(shown::split(&call.version).1);
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause), read })];
-            self.write((&doc, &about), &call.run, (edits, call.renumber), Some(call.version), call.key)
+            self.write((&doc, &about), call.writing, (edits, call.renumber), Some(call.version), call.key)
                 .await
                 .map_err(showing_clause)
         });
@@ -63,7 +88,7 @@ impl Tools {
             };
             self.write(
                 (&doc, &about),
-                &call.run,
+                call.writing,
                 (vec![api::Edit::Relocate(edit)], call.renumber),
                 call.version,
                 call.key,
@@ -80,7 +105,7 @@ impl Tools {
             let doc = repeats::vouched(doc, call.alone);
             let add_clause = api::NewClause { text: call.text, before: call.before, after: call.after };
             let edits = vec![api::Edit::AddClause(api::AddClause { add_clause })];
-            self.write((&doc, &about), &call.run, (edits, true), call.version, call.key).await
+            self.write((&doc, &about), call.writing, (edits, true), call.version, call.key).await
         })
         .await
     }
@@ -92,7 +117,7 @@ impl Tools {
             let closed = doc.close_run(&find_run(&doc, &call.run).await?, &api::Write::default()).await?;
             let passages = doc.redline(&closed.run).await?.passages;
             Ok(json!({
-                "review_link": crate::editor::link(&self.client.url(), &[("doc", doc.id()), ("run", &closed.run)]),
+                "review_link": self.review_link(&doc, &closed.run),
                 "saved": closed.saved,
                 "changes": page(passages.iter().map(reviewing::passage), None),
                 "note": passages.is_empty().then_some("This run changed nothing."),
@@ -102,11 +127,15 @@ impl Tools {
         .await
     }
 
+    fn review_link(&self, doc: &Doc, run: &str) -> String {
+        crate::editor::link(&self.client.url(), &[("doc", doc.id()), ("run", run)])
+    }
+
     /// No version is read in place of a missing `base`: a repeat of the call would read another, and make another change.
     async fn write(
         &self,
         (doc, about): (&Doc, &api::Doc),
-        run: &str,
+        arguments::Writing { run, label, task, note, again, dry_run }: arguments::Writing,
         (edits, renumber): (Vec<api::Edit>, bool),
         base: Option<String>,
         key: Option<String>,
@@ -114,11 +143,40 @@ impl Tools {
         if base.is_none() && edits.iter().any(naming::names_a_clause) {
             self.last_read.require(doc, about).await?;
         }
-        let (run, base) = (Some(find_run(doc, run).await?), base.map(shown::plain));
-        let request = api::EditRequest { edits, run, base, renumber, key, ..Default::default() };
-        let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
+        let (is_own_run, base) = (run.is_none(), base.map(shown::plain));
+        let run = match run {
+            Some(run) => Some(find_run(doc, &run).await?),
+            None if label.is_some() || task.is_some() || dry_run => None,
+            None => {
+                let message = "give a `label` for this change, or the `run` from start_run";
+                return Err(retract_client::Error::from(api::Error::new(api::Code::BadRequest, message)).into());
+            }
+        };
+        let request = api::EditRequest {
+            edits,
+            run,
+            label,
+            task,
+            note,
+            again,
+            dry_run,
+            base,
+            renumber,
+            key,
+            ..Default::default()
+        };
+        let reply = if request.key.is_some() || dry_run {
+            doc.edit(request).await?
+        } else {
+            repeats::edit(doc, request).await?
+        };
+        let own_run = Some(&reply.run).filter(|run| is_own_run && !run.is_empty());
         let note = match reply {
+            _ if dry_run => Some("This was a dry run. Nothing was written."),
             api::EditReply { repeated: true, .. } => Some(repeats::REPEATED),
+            _ if !reply.skipped.is_empty() => {
+                Some("A person has taken this change back at the `skipped` places. Leave those.")
+            }
             api::EditReply { changed: false, .. } => Some("Nothing changed: the text already says that."),
             api::EditReply { saved: false, .. } => {
                 Some("The edit is on one machine so far, and will spread. Do not redo it.")
@@ -128,8 +186,13 @@ impl Tools {
         Ok(json!({
             "changed": reply.changed,
             "repeated": reply.repeated,
-            "saved": reply.saved,
+            "saved": (!dry_run).then_some(reply.saved),
             "version": reply.version,
+            "matches": reply.matches,
+            "skipped": Some(&reply.skipped).filter(|all| !all.is_empty()).map(|all| page(all.iter().map(skipped), None)),
+            "changes": reply.hunks.as_ref().map(|hunks| page(hunks.iter().map(hunk), None)),
+            "run": own_run,
+            "review_link": own_run.map(|run| self.review_link(doc, run)),
             "adjusted": reply.adjusted.then_some(
                 "Others have changed the text that you quoted or moved, and this `version` has their changes in it. \
                  Text that you had deleted and now wrote again counts as moved. Read it again before you go on.",
@@ -139,6 +202,10 @@ impl Tools {
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))
     }
+}
+
+fn skipped(api::Skipped { text, reverted_by, .. }: &api::Skipped) -> Value {
+    json!({ "text": text, "by": reverted_by.author, "reason": reverted_by.reason })
 }
 
 /// A stale rewrite gets the clause as it is now, which counts as a read. One that does not fit a reply has to be read.

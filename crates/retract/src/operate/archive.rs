@@ -7,8 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_peer::{DocId, Level, Membership, Node};
-use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store};
+use retract_peer::{DocId, Level, Membership, Node, StoredLanes};
+use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Verified};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
@@ -21,6 +21,9 @@ pub struct Backup {
     /// The peer's folder
     #[arg(long)]
     dir: PathBuf,
+    /// Write only the matters, walls, users and revocations. That is small enough to do every few minutes
+    #[arg(long)]
+    records_only: bool,
     /// The file to create. It holds every document's text and history unencrypted
     file: PathBuf,
 }
@@ -33,15 +36,52 @@ impl Backup {
         super::peer::allow_many_open_files();
         let blobs = retract_store::read_blobs(&folder)?;
         retract_peer::check_readable(&self.dir, &blobs, Level::NEWEST)?;
-        let fill = |file: &File| Ok(Node::back_up(&folder, BufWriter::new(file))?);
+        if self.records_only {
+            let fill = |file: &File| Ok(Node::back_up_register(&folder, BufWriter::new(file))?);
+            let records = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
+                .with_context(|| format!("cannot back up to {path}"))?;
+            println!("Wrote {} and the revocations to {path}.", count(records, "record"));
+            return Ok(());
+        }
+        let fill = |file: &File| back_up_lanes(&self.dir, file);
         let mut copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
         report_moved(copied.moved);
         report_unneeded(&copied.mended);
-        copied.problems.extend(missing_roster(&folder, copied.documents)?);
+        copied.problems.extend(missing_lanes(&self.dir)?);
         report(&copied.problems, "the backup holds only what could be read")
     }
+}
+
+/// One lane's backup follows another's. A document that changes lanes meanwhile is among its old lane's moved copies.
+fn back_up_lanes(dir: &Path, file: &File) -> Result<Copied> {
+    let mut all = Copied::default();
+    for (lane, dir) in retract_peer::lane_dirs(dir) {
+        let folder = Folder::read_only(&dir)?;
+        check_readable(&dir, &folder)?;
+        let mut copied = Node::back_up(&folder, BufWriter::new(file))?;
+        copied.problems.extend(missing_roster(&folder, copied.documents)?);
+        all.documents += copied.documents;
+        all.operations += copied.operations;
+        all.moved += copied.moved;
+        all.mended.extend(in_lane(lane, copied.mended));
+        all.problems.extend(in_lane(lane, copied.problems));
+    }
+    Ok(all)
+}
+
+fn in_lane(lane: usize, findings: Vec<String>) -> impl Iterator<Item = String> {
+    findings.into_iter().map(move |finding| if lane == 0 { finding } else { format!("lanes/{lane}: {finding}") })
+}
+
+/// Those that the cluster counts on, and that have no folder.
+fn missing_lanes(dir: &Path) -> Result<Vec<String>> {
+    let mut lanes = StoredLanes::of(&retract_store::read_blobs(&Folder::read_only(dir)?)?).listed;
+    retract_peer::lane_dirs(dir).for_each(|(lane, _)| _ = lanes.remove(&lane));
+    let describe =
+        |lane| format!("lanes/{lane} is missing, and with it a share of the documents; the peer fetches them again");
+    Ok(lanes.into_iter().map(describe).collect())
 }
 
 #[derive(clap::Args)]
@@ -59,18 +99,23 @@ impl Restore {
         for path in &self.files {
             path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         }
-        let mut store = open_store(&self.dir)?;
+        let stores = retract_peer::lane_dirs(&self.dir).map(|(_, dir)| open_store(&dir));
+        let mut stores = stores.collect::<Result<Vec<_>>>()?;
         let (mut failed, mut seen) = (0, Whereabouts::default());
         for (done, path) in self.files.iter().enumerate() {
-            if let Err(error) = restore_file(path, &mut store, &mut seen) {
+            if let Err(error) = restore_file(path, &mut stores, &mut seen) {
                 eprintln!("{}: {error:#}", path.display());
                 failed += 1;
             }
             let left = || count((self.files.len() - done) as u64, "backup");
             let stopped = || format!("{}, from {} on, could not be restored", left(), path.display());
-            store.check_unfailed().with_context(|| cannot_use(&self.dir)).with_context(stopped)?;
+            stores
+                .iter()
+                .try_for_each(Store::check_unfailed)
+                .with_context(|| cannot_use(&self.dir))
+                .with_context(stopped)?;
         }
-        seen.warn_of_gaps(&store);
+        seen.warn_of_gaps(&stores);
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         println!("If this rebuilds a cluster, first run `retract found --dir` on one of its folders.");
@@ -115,8 +160,8 @@ struct Whereabouts {
 
 impl Whereabouts {
     /// No failure, since the other peers' backups may go into other folders.
-    fn warn_of_gaps(mut self, store: &Store<Folder>) {
-        self.elsewhere.retain(|doc| !store.holds(doc));
+    fn warn_of_gaps(mut self, stores: &[Store<Folder>]) {
+        self.elsewhere.retain(|doc| !stores.iter().any(|store| store.holds(doc)));
         if !self.elsewhere.is_empty() {
             let (amount, named) = (count(self.elsewhere.len(), "document"), name_some(&self.elsewhere));
             eprintln!("warning: this folder lacks {amount} that had moved to other peers: {named}");
@@ -148,10 +193,10 @@ fn name_some(docs: &BTreeSet<DocKey>) -> String {
     named.join(", ") + if docs.len() > NAMED { ", ..." } else { "" }
 }
 
-fn restore_file(path: &Path, store: &mut Store<Folder>, seen: &mut Whereabouts) -> Result<()> {
+fn restore_file(path: &Path, stores: &mut [Store<Folder>], seen: &mut Whereabouts) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
-    let restored = Node::restore(&mut from, store);
+    let restored = Node::restore_to_lanes(&mut from, stores);
     if let Some(cause) = from.unread {
         eprintln!("{}: a part of it cannot be read: {cause}", path.display());
     }
@@ -181,19 +226,32 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        check_readable(&self.dir, &Folder::read_only(&self.dir)?)?;
-        let verify = || retract_store::verify_with_summaries(&Folder::read_only(&self.dir)?, Node::is_lacking);
-        let mut verified = verify()?;
-        if self.accept_loss && !verified.problems.is_empty() {
-            open_store(&self.dir)?.accept_untraced_damage().with_context(|| cannot_use(&self.dir))?;
-            verified = verify()?;
+        let mut verified = Verified::default();
+        for (lane, dir) in retract_peer::lane_dirs(&self.dir) {
+            let Verified { documents, operations, problems, mended } = self.verify_lane(&dir)?;
+            verified.documents += documents;
+            verified.operations += operations;
+            verified.mended.extend(in_lane(lane, mended));
+            verified.problems.extend(in_lane(lane, problems));
         }
         println!("Checked {}.", amount(verified.documents, verified.operations));
         report_unneeded(&verified.mended);
-        verified.problems.extend(missing_roster(&Folder::read_only(&self.dir)?, verified.documents)?);
+        verified.problems.extend(missing_lanes(&self.dir)?);
         report(&verified.problems, "the folder is damaged")?;
         println!("Every {}checksum and hash is right.", if verified.mended.is_empty() { "" } else { "other " });
         Ok(())
+    }
+
+    fn verify_lane(&self, dir: &Path) -> Result<Verified> {
+        check_readable(dir, &Folder::read_only(dir)?)?;
+        let verify = || retract_store::verify_with_summaries(&Folder::read_only(dir)?, Node::is_lacking);
+        let mut verified = verify()?;
+        if self.accept_loss && !verified.problems.is_empty() {
+            open_store(dir)?.accept_untraced_damage().with_context(|| cannot_use(dir))?;
+            verified = verify()?;
+        }
+        verified.problems.extend(missing_roster(&Folder::read_only(dir)?, verified.documents)?);
+        Ok(verified)
     }
 }
 

@@ -11,6 +11,7 @@ const MAX_NAME_CHARS: usize = 100;
 
 /// Keeps a token within what proxies allow in a header.
 const MAX_DOCS: usize = 100;
+const MAX_GROUPS: usize = 100;
 
 pub fn init(path: &Path) -> Result<()> {
     ClusterKey::create(path)?;
@@ -46,13 +47,17 @@ struct Grant {
     /// How long it lasts, such as 12h, 30d or 1y
     #[arg(long, value_name = "TIME", default_value = "90d", value_parser = humantime::parse_duration)]
     expires: Duration,
+    /// A group that the bearer is in, which matters can list as group:NAME. May be repeated
+    #[arg(long = "group", value_name = "NAME", value_parser = name)]
+    groups: Vec<String>,
 }
 
 impl Grant {
     fn claims(&self, kind: Kind) -> Result<Claims> {
         let century = Duration::from_secs(100 * 366 * 24 * 3_600);
         ensure!(!self.expires.is_zero() && self.expires <= century, "--expires must be above zero and at most 100y");
-        let claims = new_claims(&self.author, kind);
+        ensure!(self.groups.len() <= MAX_GROUPS, "a token can name at most {MAX_GROUPS} groups");
+        let claims = Claims { groups: self.groups.clone(), ..new_claims(&self.author, kind) };
         Ok(Claims { expires_ms: claims.issued_ms + self.expires.as_millis() as u64, ..claims })
     }
 
@@ -71,15 +76,19 @@ enum KindArg {
     Person,
     Agent,
     Admin,
+    Monitor,
 }
 
 #[derive(clap::Args)]
 pub struct Token {
     #[command(flatten)]
     grant: Grant,
-    /// An admin can also open restricted documents and operate the cluster
+    /// An admin can also open restricted documents and operate the cluster. A monitor can only read /metrics
     #[arg(long)]
     kind: KindArg,
+    /// Whom an agent works for. It also gets in by that name, and a wall or a revocation of that name stops it
+    #[arg(long = "for", value_name = "NAME", value_parser = name)]
+    works_for: Option<String>,
     /// Limit the token to this document, by its full ID. May be repeated
     #[arg(long = "doc", value_name = "ID", value_parser = document)]
     docs: Vec<String>,
@@ -99,11 +108,14 @@ impl Token {
             KindArg::Person => Kind::Person,
             KindArg::Agent => Kind::Agent,
             KindArg::Admin => Kind::Admin,
+            KindArg::Monitor => Kind::Monitor,
         };
         ensure!(self.docs.len() <= MAX_DOCS, "a token can name at most {MAX_DOCS} documents");
         ensure!(self.docs.is_empty() || kind != Kind::Admin, "an admin's token cannot be limited to documents");
+        ensure!(self.works_for.is_none() || kind == Kind::Agent, "only an agent's token can be --for someone");
         let docs = Some(self.docs).filter(|docs| !docs.is_empty());
         let claims = Claims { docs, read_only: self.read_only, reviewer: self.reviewer, ..self.grant.claims(kind)? };
+        let claims = self.works_for.iter().fold(claims, |claims, person| claims.working_for(person));
         self.grant.print(&claims, &ClusterKey::load(&self.grant.key)?.sign(&claims));
         Ok(())
     }

@@ -6,6 +6,7 @@ mod keys;
 mod local;
 mod logging;
 mod loss;
+mod oidc;
 mod peer;
 mod settings;
 mod signals;

@@ -34,16 +34,27 @@ impl Args {
         let config = settings.into_config()?;
         let owner = config.credential.laptop_token().map(str::to_owned);
         let mut signals = Signals::catch()?;
+        let mut hangups = signals.catch_hangups()?;
         let peer = Peer::start(config, crate::extra_routes)?;
+        let reloading = async {
+            while hangups.recv().await.is_some() {
+                peer.reload();
+            }
+        };
         if self.supervised {
             println!("{}", serde_json::to_string(peer.profile())?);
-            signals.interrupt(stdin_closed());
+            signals.interrupt(async {
+                tokio::select! {
+                    () = stdin_closed() => {}
+                    () = reloading => {}
+                }
+            });
         } else {
             // Only to a terminal: a service's output ends up in a log, where a token does not belong.
             if let Some(token) = owner.filter(|_| std::io::stdout().is_terminal()) {
                 println!("Open the editor: {}", crate::editor::link(&peer.profile().url, &[("token", &token)]));
             }
-            signals.interrupt(std::future::pending::<()>());
+            signals.interrupt(reloading);
         }
         Ok(())
     }

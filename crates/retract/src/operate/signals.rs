@@ -18,6 +18,11 @@ impl Signals {
         Ok(Self { runtime, signals })
     }
 
+    /// SIGHUP likewise, for a task that [`Self::interrupt`] runs.
+    pub fn catch_hangups(&self) -> Result<Signal> {
+        Ok(self.runtime.block_on(async { signal(SignalKind::hangup()) })?)
+    }
+
     /// What `task` gives, or `None` if a signal comes first.
     pub fn interrupt<T>(&mut self, task: impl Future<Output = T>) -> Option<T> {
         let [interrupt, terminate] = &mut self.signals;

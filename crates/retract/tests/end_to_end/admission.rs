@@ -203,7 +203,7 @@ async fn the_servers_take_what_another_token_wrote_on_a_laptop_that_has_since_re
     let (laptop, _, token) = cluster.start_laptop().await;
     with_token(&cluster, laptop, &token).pin(doc.id(), true).await.unwrap();
     cluster.cut(true);
-    let quote = api::Quote { find: "30".into(), replace: "60".into(), clause: None };
+    let quote = api::Quote::new("30", "60");
     let edit = api::EditRequest { edits: vec![api::Edit::Quote(quote)], wait_ms: Some(200), ..Default::default() };
     assert!(!cluster.only(laptop, "agent").doc(doc.id()).edit(edit).await.unwrap().saved);
     cluster.kill([laptop]);

@@ -82,6 +82,18 @@ impl Cluster {
     pub async fn start(size: usize) -> Self {
         let mut cluster = Self::plan(size, &[]).await;
         cluster.start_all().await;
+        // A peer that has yet to hear that another is ready leaves that one out of a new document's first list of holders.
+        for peer in 0..size {
+            cluster.status_where(peer, |status| status.peers.iter().all(|other| other.up)).await;
+        }
+        cluster
+    }
+
+    /// One server for each entry, which uses so many cores.
+    pub async fn with_cores(cores: &[usize]) -> Self {
+        let mut cluster = Self::plan(cores.len(), &[]).await;
+        cores.iter().enumerate().for_each(|(index, cores)| cluster.set_flag(index, "--cores", &cores.to_string()));
+        cluster.start_all().await;
         cluster
     }
 
@@ -369,7 +381,7 @@ pub fn splice(at: usize, delete: usize, insert: &str) -> api::Splice {
 /// Makes one edit by quote in a run of its own, and returns that run once it is closed and saved.
 pub async fn replace(doc: &Doc, find: &str, replace: &str) -> String {
     let mut run = doc.start_run("A test").await.unwrap();
-    let quote = api::Quote { find: find.into(), replace: replace.into(), clause: None };
+    let quote = api::Quote::new(find, replace);
     run.edit(vec![api::Edit::Quote(quote)]).await.unwrap();
     let closed = run.close().await.unwrap();
     assert!(closed.saved);

@@ -97,6 +97,7 @@ async fn a_kept_place_is_listed_until_it_is_settled() {
     run(&["revert", "Terms", &agent]);
     let places = run(&["places", "Terms"]);
     assert_has(&places, &["by telex", "It said “post”, and the run wrote “fax”"]);
+    assert!(places.lines().any(|line| line.contains("remove ") && line.ends_with(" by.")), "{places}");
 
     run(&["settle", "Terms", &id_beside(&places, "by telex"), "restore"]);
     assert_eq!(run(&["print", "Terms"]), TERMS);

@@ -103,7 +103,7 @@ async fn a_returning_home_takes_no_edit_from_the_laptop_of_a_user_who_was_remove
     cluster.split(&[laptop]);
     move_on_without(&mut cluster, 2, 0, &docs).await;
     let edit = |key: &str, wait_ms| api::EditRequest {
-        edits: vec![api::Edit::Quote(api::Quote { find: "30".into(), replace: "900".into(), clause: None })],
+        edits: vec![api::Edit::Quote(api::Quote::new("30", "900"))],
         key: Some(key.into()),
         wait_ms: Some(wait_ms),
         ..Default::default()

@@ -135,7 +135,7 @@ async fn a_copied_folder_stops_serving_and_status_names_it() {
 
     // It is no second machine for the original.
     cluster.kill([0, 1]);
-    let edits = vec![api::Edit::Quote(api::Quote { find: "60".into(), replace: "90".into(), clause: None })];
+    let edits = vec![api::Edit::Quote(api::Quote::new("60", "90"))];
     let edit = api::EditRequest { edits, wait_ms: Some(500), ..Default::default() };
     assert!(!cluster.only(2, "Lee").doc(doc.id()).edit(edit).await.unwrap().saved);
 

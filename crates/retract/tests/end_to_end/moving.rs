@@ -76,7 +76,7 @@ async fn after_an_adjusted_paste_a_run_takes_no_offsets_until_it_has_read() {
     let cluster = Cluster::start(3).await;
     let (_, mut run, cut) = cut_then_revert(&cluster).await;
     assert!(run.edit(vec![api::Edit::Splice(splice(NOTICES.len(), 0, &cut))]).await.unwrap().adjusted);
-    let quote = api::Quote { find: "Ohio".into(), replace: "Utah".into(), clause: None };
+    let quote = api::Quote::new("Ohio", "Utah");
     run.edit(vec![api::Edit::Quote(quote)]).await.unwrap();
     let moved = api::Move { at: 0, len: NOTICES.len() as u32, to: (NOTICES.len() + FEES.len()) as u32 };
     let back = || vec![api::Edit::Move(api::MoveEdit { moved })];

@@ -26,7 +26,11 @@ async fn status_says_when_edits_are_not_safe() {
     assert!(succeed(&mut cluster.command(0, "admin", &["status"])).starts_with("Safe. 1 document on 3 peers"));
 
     cluster.cut(true);
-    let edits = vec![api::Edit::Quote(api::Quote { find: "30".into(), replace: "60".into(), clause: None })];
+    // A write that meets the cut on its way may rightly end in doubt.
+    for peer in 0..3 {
+        cluster.hindered(peer, Some(api::NotReady::CutOff)).await;
+    }
+    let edits = vec![api::Edit::Quote(api::Quote::new("30", "60"))];
     assert!(!doc.edit(api::EditRequest { edits, wait_ms: Some(100), ..Default::default() }).await.unwrap().saved);
     cluster.status_where(0, |status| status.at_risk.iter().any(|doc| doc.unsaved)).await;
     let printed = fail(&mut cluster.command(0, "admin", &["status"]), 3);

@@ -4,48 +4,45 @@ use std::collections::BTreeMap;
 use std::process::Command;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::claims::*;
 use crate::cluster::{Cluster, SOON, eventually, retract, succeed};
 
+mod cases;
+
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 const FIRST: &str = "ab9a881";
 
-/// Makes each of these a test for each release.
-macro_rules! for_each_release {
-    ($($test:ident),* $(,)?) => {$(
-        mod $test {
+/// Makes each of these a test for each of those releases.
+macro_rules! for_releases {
+    ($releases:tt: $($test:ident),* $(,)?) => {
+        $(for_releases!($test $releases);)*
+    };
+    ($test:ident [$($name:ident),*]) => {
+        mod $test {$(
             #[tokio::test(flavor = "multi_thread")]
-            async fn of_ab9a881() {
-                super::$test(super::FIRST).await;
+            async fn $name() {
+                super::$test(&stringify!($name)["of_".len()..]).await;
             }
-
-            #[tokio::test(flavor = "multi_thread")]
-            async fn of_099a588() {
-                super::$test("099a588").await;
-            }
-
-            #[tokio::test(flavor = "multi_thread")]
-            async fn of_ff5ea87e() {
-                super::$test("ff5ea87e").await;
-            }
-
-            #[tokio::test(flavor = "multi_thread")]
-            async fn of_e710879b() {
-                super::$test("e710879b").await;
-            }
-        }
-    )*};
+        )*}
+    };
 }
 
-for_each_release!(
+for_releases!(
+    [of_ab9a881, of_099a588, of_ff5ea87e, of_e710879b, of_492499d6]:
     old_folders_open_whole_and_their_reverts_can_be_undone,
     an_old_backup_restores_whole_and_its_reverts_can_be_undone,
     an_old_laptop_keeps_its_pin_with_no_server_in_reach,
     an_old_laptop_keeps_its_pin_under_a_new_credential,
-    a_request_that_the_old_release_took_shows_once_when_it_is_sent_again,
     it_shows_once_also_when_the_old_copy_turns_up_after_the_new,
+);
+
+// The first release's changes say nothing of their requests.
+for_releases!(
+    [of_099a588, of_ff5ea87e, of_e710879b, of_492499d6]:
+    a_request_that_the_old_release_took_shows_once_when_it_is_sent_again,
 );
 
 #[derive(Deserialize)]
@@ -135,12 +132,16 @@ struct InFlight {
 }
 
 /// A cluster that has the old key and folders, none of whose peers runs yet.
-async fn unpacked(release: &str) -> (Cluster, Record) {
-    let cluster = Cluster::plan(3, &[]).await;
-    let archive = format!("{ARCHIVES}/{release}.tar.gz");
+async fn unpack<T: DeserializeOwned>(name: &str, servers: usize) -> (Cluster, T) {
+    let cluster = Cluster::plan(servers, &[]).await;
+    let archive = format!("{ARCHIVES}/{name}.tar.gz");
     succeed(Command::new("tar").args(["-xzf", &archive, "--no-same-owner", "-C"]).arg(cluster.dir.path()));
-    let mut record: Record =
-        serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
+    let record = serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
+    (cluster, record)
+}
+
+async fn unpacked(release: &str) -> (Cluster, Record) {
+    let (cluster, mut record) = unpack::<Record>(release, 3).await;
     record.docs.iter_mut().for_each(Stored::drop_blank_lifts);
     (cluster, record)
 }
@@ -289,8 +290,10 @@ async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone(release: &st
         is_as_recorded(&cluster, 2, stored).await;
     }
     each_request_shows_once(&cluster, &record).await;
-    resend(&cluster, 1, &record).await;
-    each_request_shows_once(&cluster, &record).await;
+    if release != FIRST {
+        resend(&cluster, 1, &record).await;
+        each_request_shows_once(&cluster, &record).await;
+    }
     undos_give_the_old_texts(&cluster, &record).await;
 }
 
@@ -348,13 +351,15 @@ async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new(release: &s
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_the_old_release_left_open_has_one_effect() {
-    let (mut cluster, mut record) = unpacked("e710879b").await;
-    record.in_flight = std::mem::take(&mut record.plans);
-    cluster.start_all().await;
-    for peer in [1, 0, 2] {
-        resend(&cluster, peer, &record).await;
+    for release in ["e710879b", "492499d6"] {
+        let (mut cluster, mut record) = unpacked(release).await;
+        record.in_flight = std::mem::take(&mut record.plans);
+        cluster.start_all().await;
+        for peer in [1, 0, 2] {
+            resend(&cluster, peer, &record).await;
+        }
+        each_request_shows_once(&cluster, &record).await;
     }
-    each_request_shows_once(&cluster, &record).await;
 }
 
 /// The answer to a request's splices on a new live connection: an `error`, or the `change` that they made.
@@ -386,7 +391,7 @@ async fn answers(cluster: &Cluster, peer: usize, sent: &InFlight) -> Vec<Value> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_run_is_called_closed_only_when_no_replica_can_hold_the_edit() {
-    let (mut cluster, mut record) = unpacked(FIRST).await;
+    let (mut cluster, mut record) = unpacked("492499d6").await;
     (1..3).for_each(|peer| cluster.spawn(peer));
     cluster.ready(1).await;
     cluster.ready(2).await;

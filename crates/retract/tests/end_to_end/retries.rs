@@ -99,7 +99,7 @@ async fn a_session_and_a_command_leave_a_server_that_cannot_save() {
 }
 
 fn quote(find: &str, replace: &str) -> Vec<api::Edit> {
-    vec![api::Edit::Quote(api::Quote { find: find.into(), replace: replace.into(), clause: None })]
+    vec![api::Edit::Quote(api::Quote::new(find, replace))]
 }
 
 /// An edit's version has only its base and itself, and a repeat's is an old one.

@@ -123,9 +123,10 @@ async fn peers_whose_folders_were_emptied_under_them_save_nothing_and_say_so() {
     let docs = fill(&cluster, 1, OLD).await;
     assert!(succeed(&mut cluster.command(0, "admin", &["status"])).starts_with("Safe."));
     for file in cluster.peers.iter().flat_map(|peer| std::fs::read_dir(&peer.dir).unwrap()) {
-        std::fs::remove_file(file.unwrap().path()).unwrap();
+        let path = file.unwrap().path();
+        if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }.unwrap();
     }
-    let quote = api::Quote { find: "30".into(), replace: "60".into(), clause: None };
+    let quote = api::Quote::new("30", "60");
     let edits = vec![api::Edit::Quote(quote)];
     let edit = api::EditRequest { edits, wait_ms: Some(500), ..Default::default() };
     let reply = answer(cluster.only(0, "Lee").doc(&docs[0]).edit(edit).await);

@@ -11,6 +11,9 @@ use crate::cluster::{Cluster, SOON, eventually, fail, free_address, replace, ret
 async fn unsafe_or_unusable_settings_are_refused_with_the_remedy() {
     let cluster = Cluster::plan(0, &[]).await;
     std::fs::write(cluster.dir.path().join("typo.toml"), "plain_http = true").unwrap();
+    let oidc =
+        "oidc-issuer='https://id.invalid'\noidc-client-id='r'\noidc-secret-file='secret'\noidc-author-claim='email'";
+    std::fs::write(cluster.dir.path().join("oidc.toml"), format!("{oidc}\noidc-hours=8")).unwrap();
     for (flags, remedy) in [
         ("--listen 127.0.0.1:0 --http 0.0.0.0:0", "--plain-http"),
         ("--listen 0.0.0.0:0 --http 127.0.0.1:0", "--advertise"),
@@ -19,6 +22,9 @@ async fn unsafe_or_unusable_settings_are_refused_with_the_remedy() {
         ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --tls-cert key", "--tls-key"),
         ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --tls-cert key --tls-key key", "for HTTPS"),
         ("--config typo.toml", "plain-http"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --oidc-issuer https://id.invalid", "--oidc-client-id"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --config oidc.toml", "cannot read secret"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --config oidc.toml --oidc-issuer http://id.invalid", "https://"),
     ] {
         let arguments = format!("peer --supervised --dir peer --key key --machine m {flags}");
         let printed = fail(retract().current_dir(cluster.dir.path()).args(arguments.split(' ')), 1);

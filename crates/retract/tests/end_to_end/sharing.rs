@@ -63,7 +63,7 @@ async fn a_peer_that_wakes_takes_nothing_from_a_user_who_was_removed_meanwhile()
     for doc in &docs {
         succeed(&mut cluster.command(0, "importer", &["share", doc.id(), "--only", "importer"]));
     }
-    let edits = vec![api::Edit::Quote(api::Quote { find: "30".into(), replace: "90".into(), clause: None })];
+    let edits = vec![api::Edit::Quote(api::Quote::new("30", "90"))];
     let tries = docs.iter().map(|doc| doc.edit(api::EditRequest { edits: edits.clone(), ..Default::default() }));
     let thaw = async {
         tokio::time::sleep(Duration::from_millis(100)).await;

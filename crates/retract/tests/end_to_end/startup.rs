@@ -102,6 +102,7 @@ fn the_demo_leaves_its_result_up() {
     let demo = Foreground::start(home.path(), &["demo"]);
     assert!(demo.printed.contains("All 5 replicas hold exactly the expected text"), "{}", demo.printed);
     assert!(demo.printed.contains("“30”, deleted or overwritten by Amara"), "{}", demo.printed);
+    assert!(demo.printed.contains("The review queue has 8 runs"), "{}", demo.printed);
     let clause = succeed(&mut at_home(home.path(), &["print", "Records Storage Agreement", "--clause", "14"]));
     let original = include_str!("../../src/demo/sample.md").lines().find(|line| line.starts_with("**14.")).unwrap();
     assert_eq!(clause.trim_end(), original.replace("30 days", "45 days"));

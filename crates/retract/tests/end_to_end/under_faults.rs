@@ -1,5 +1,5 @@
 //! The recorded workload and the load generator, on peers that are killed, paused, cut apart and given old or empty
-//! disks. `docs/fault-testing.md` describes the same on real machines.
+//! disks. `docs/testing.md` describes the same on real machines.
 
 use std::ops::Range;
 use std::process::Command;
@@ -12,7 +12,8 @@ use tokio::time::sleep;
 
 use crate::cluster::{CONVERGENCE, Cluster, binary, succeed};
 
-const PEERS: usize = 5;
+const CORES: [usize; 5] = [3, 2, 3, 1, 1];
+const PEERS: usize = CORES.len();
 const CALM: Duration = CONVERGENCE.saturating_add(Duration::from_secs(2));
 
 /// Parses a command line of `retract-bench` that is aimed at this cluster.
@@ -29,7 +30,7 @@ pub fn options<T: clap::Args>(cluster: &Cluster, file_flag: &str, rest: &str) ->
 }
 
 /// Keeps a fault in force for so long. A partition parts the victims from the rest, or if they are all, from each other.
-async fn inflict(cluster: &mut Cluster, kind: FaultKind, victims: &[usize], time: Duration) -> Vec<Event> {
+pub async fn inflict(cluster: &mut Cluster, kind: FaultKind, victims: &[usize], time: Duration) -> Vec<Event> {
     inflict_during(cluster, kind, victims, async |_| sleep(time).await).await
 }
 
@@ -74,7 +75,7 @@ async fn inflict_during(
 }
 
 /// A fault of two seconds. The calm after it gives the checker reads to hold against the heal.
-async fn suffer(cluster: &mut Cluster, kind: FaultKind, victims: Range<usize>) -> Vec<Event> {
+pub async fn suffer(cluster: &mut Cluster, kind: FaultKind, victims: Range<usize>) -> Vec<Event> {
     let events = inflict(cluster, kind, &victims.collect::<Vec<_>>(), Duration::from_secs(2)).await;
     sleep(CALM).await;
     events
@@ -115,11 +116,23 @@ async fn check_under(
     promises: &[Promise],
     faults: impl AsyncFnOnce(&mut Cluster) -> Vec<Event>,
 ) -> Verdict {
-    let mut cluster = Cluster::start(PEERS).await;
+    check_on(Cluster::with_cores(&CORES).await, flags, promises, faults).await
+}
+
+pub async fn check_on(
+    mut cluster: Cluster,
+    flags: &str,
+    promises: &[Promise],
+    faults: impl AsyncFnOnce(&mut Cluster) -> Vec<Event>,
+) -> Verdict {
     let [stop_file, record, fault_list] = ["stop", "file", "faults"].map(|name| cluster.dir.path().join(name));
     let options = options(&cluster, "--out", &format!("{flags} --seconds 86400"));
     let recording = tokio::spawn(record::run(record::Options { stop_file: Some(stop_file.clone()), ..options }));
     sleep(Duration::from_secs(3)).await;
+    // Until it writes, it is still getting its tokens and meeting the peers.
+    while !recording.is_finished() && !record.metadata().is_ok_and(|file| file.len() > 0) {
+        sleep(Duration::from_millis(50)).await;
+    }
     let lines = faults(&mut cluster).await.into_iter().map(|fault| serde_json::to_string(&fault).unwrap() + "\n");
     std::fs::write(&fault_list, lines.collect::<String>()).unwrap();
     std::fs::write(stop_file, "").unwrap();
@@ -199,7 +212,7 @@ async fn every_promise_holds_through_random_faults() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn live_typing_and_reverts_end_in_the_expected_text_though_every_peer_is_killed() {
-    let mut cluster = Cluster::start(PEERS).await;
+    let mut cluster = Cluster::with_cores(&CORES).await;
     load::create(options(&cluster, "--docs", "--count 100 --mean-chars 8000 --replicas 3")).await.unwrap();
     let load = "--rate 300 --authors 30 --run-edits 60 --stay 4 --ramp 1 --seconds 14";
     let loading = tokio::spawn(load::run(options(&cluster, "--docs", load)));

@@ -93,7 +93,7 @@ async fn an_older_laptop_syncs_while_the_level_is_held_and_is_then_told_to_upgra
     assert!(status(&cluster).contains("laptop, upgrade it"));
     eventually(SOON, async || cluster.log(laptop).contains("too old for its cluster").then_some(()).ok_or("not told"))
         .await;
-    let quote = api::Quote { find: "45".into(), replace: "60".into(), clause: None };
+    let quote = api::Quote::new("45", "60");
     let edit = api::EditRequest { edits: vec![api::Edit::Quote(quote)], wait_ms: Some(100), ..Default::default() };
     assert!(!lee.doc(&id).edit(edit).await.unwrap().saved);
 

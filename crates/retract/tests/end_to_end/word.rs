@@ -22,6 +22,9 @@ async fn a_contract_comes_in_goes_out_and_comes_back() {
     pour(&cluster, "Lease.docx", "# Rent\n\n- Pay **monthly**.\n").await;
     pour(&cluster, "theirs.docx", "# Rent\n\n- Pay **weekly**.\n").await;
     run("import Lease.docx --from Acme");
+    assert_has(&fail(&mut command(&cluster, 0, "sender Lease Bolt"), 1), &["sent by Acme"]);
+    run("import theirs.docx");
+    assert_has(&run("sender theirs Bolt"), &["came from Bolt"]);
     assert_eq!(run("print Lease"), "Rent\nPay monthly.\n");
     assert_has(&run("print Lease --view markdown"), &["# Rent", "Pay **monthly**."]);
     assert_has(&fail(&mut command(&cluster, 0, "export Lease none/ours.docx --to Acme"), 1), &["cannot write"]);

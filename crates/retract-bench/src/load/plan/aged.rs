@@ -5,16 +5,12 @@ use retract_text::{AuthorKind, Document, RunId, Selection, Signature, Splice, St
 
 use super::{Edit, Plan, Prose};
 use crate::load::corpus::first_difference;
+use crate::load::engine::by;
 
 const CONTRACT: &str = include_str!("../../../../retract/src/demo/sample.md");
 const CLAUSE_WORDS: usize = 120;
 const RUN_EDITS: usize = 100;
 const RUNS: u64 = 40;
-
-fn by(author: &str, kind: AuthorKind, nonce: u64) -> Signature {
-    let (author, label, origin) = (author.to_owned(), String::new(), String::new());
-    Signature { author, kind, label, origin, time_ms: 1, nonce, automatic: false, token: None }
-}
 
 fn write_run(document: &mut Document, signature: &Signature, edits: &[Edit]) -> RunId {
     let run = document.open_run(signature, None).unwrap().id.run;

@@ -192,9 +192,9 @@ impl Forwarder {
 }
 
 async fn open(secure: &Secure, address: &str) -> io::Result<Connection> {
-    let stream = secure.dial(address, Purpose::Forwarding, true).await?;
+    let mut stream = secure.dial(address, Purpose::Forwarding, true).await?;
     // Otherwise the kernel would go on trying to deliver requests that have long been given up.
-    stream.get_ref().0.set_zero_linger()?;
+    stream.get_mut().0.stream()?.set_zero_linger()?;
     let watch = Watch::new();
     let stream = Watched::new(stream, SILENCE, Some(watch.clone()));
     let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())

@@ -10,9 +10,7 @@ use tokio::sync::watch;
 use tokio_tungstenite::tungstenite::Message;
 
 use super::*;
-use crate::Transport;
 use crate::access::{ClusterKey, Credential};
-use crate::net::http::HttpServer;
 
 fn secure(key: &ClusterKey) -> Secure {
     Secure::new(&Credential::Cluster(key.clone())).unwrap()
@@ -55,7 +53,7 @@ impl Replica {
         let (address, silent) = wire(inner.local_addr().unwrap()).await;
         tokio::spawn(async move {
             while let Ok((socket, _)) = inner.accept().await {
-                if let Ok(admitted) = secure.accept(socket, &gate).await {
+                if let Ok(admitted) = secure.accept(socket, &gate, |_| None).await {
                     tokio::spawn(serve(admitted.stream, router.clone(), || true));
                 }
             }
@@ -177,10 +175,9 @@ async fn a_websocket_is_tunnelled_and_ends_when_its_replica_goes_silent() {
     let pass_on = any(move |request: Request<Body>| async move {
         forwarder.forward(&addresses, |_| Duration::ZERO, request.map(|_| Bytes::new()), Repeat::Safe).await.unwrap()
     });
-    let front = HttpServer::bind("127.0.0.1:0", &Transport::Loopback, crate::Config::IDLE_TIMEOUT).await.unwrap();
-    let url = format!("ws://{}/live", front.address());
-    let schedule = retract_service::Schedule::new(std::sync::Arc::new(crate::clock::Clock::start(0)), 1, 0);
-    tokio::spawn(front.serve(Router::new().route("/live", pass_on), schedule));
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("ws://{}/live", front.local_addr().unwrap());
+    tokio::spawn(axum::serve(front, Router::new().route("/live", pass_on)).into_future());
 
     let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
     for text in ["k".to_owned(), "long ".repeat(200_000)] {

@@ -4,7 +4,10 @@
 #[path = "../../../../retract-word/tests/files/build.rs"]
 mod build;
 mod editing;
+mod lists;
 mod names;
+mod parties;
+mod refusals;
 mod replies;
 mod sending;
 

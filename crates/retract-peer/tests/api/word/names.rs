@@ -28,23 +28,27 @@ fn a_files_author_has_one_run_in_either_encoding() {
 }
 
 #[test]
-fn an_author_is_taken_back_and_shut_out_in_either_encoding_and_gains_nothing() {
+fn an_author_is_taken_back_and_shut_out_in_either_encoding_and_a_look_alike_gains_nothing() {
     let cluster = Cluster::start(3);
     let (ada, _) = Desk::open(&cluster, &contract(), None);
-    let [writer, twin] = [DECOMPOSED, COMPOSED].map(|name| ada.of(cluster.person(0, name)));
+    let [writer, twin, other] = [DECOMPOSED, COMPOSED, "Muller"].map(|name| ada.of(cluster.person(0, name)));
     writer.replace("30 days", "45 days");
     assert_eq!(list(&ada.get("/runs?author=M%C3%BCller")["runs"]).len(), 1);
     let sweep = ada.client.post("/v1/sweeps", json!({"author": COMPOSED, "dry_run": true})).ok();
     assert_eq!(list(&sweep["docs"]).len(), 1);
-    ada.of(cluster.claiming(0, &new_claims(COMPOSED, Kind::Agent)))
+    ada.of(cluster.claiming(0, &new_claims("Muller", Kind::Agent)))
         .post("reverts", json!({"author": COMPOSED}))
         .refused(403, "forbidden");
     assert!(ada.post("reverts", json!({"author": COMPOSED})).code < 300);
     assert_eq!(ada.numbered(), NUMBERED);
 
     ada.post("share", json!({"authors": [DECOMPOSED]})).ok();
-    assert!(twin.client.get(&ada.doc).code >= 400);
+    twin.client.get(&ada.doc).ok();
+    other.client.get(&ada.doc).refused(403, "forbidden");
     assert_eq!(ada.post("share", json!({"remove": [COMPOSED]})).ok()["authors"], json!(["Ada"]));
+    for gone in [writer, twin] {
+        gone.client.get(&ada.doc).refused(403, "forbidden");
+    }
 }
 
 #[test]

@@ -28,7 +28,8 @@ impl Node {
     fn barred_pins<'a>(&'a self, summary: &'a Summary) -> impl Iterator<Item = PeerId> + 'a {
         summary.pins.iter().copied().filter(|peer| {
             let member = self.member(*peer).filter(|member| member.state == MemberState::Active);
-            member.and_then(|member| member.profile.owner.as_ref()).is_some_and(|owner| !summary.may_read(owner))
+            let owner = member.and_then(|member| member.profile.owner.as_ref());
+            owner.is_some_and(|owner| self.register().role_of_laptop(*peer, owner, summary).is_none())
         })
     }
 

@@ -14,7 +14,8 @@ impl Node {
             return;
         }
         let mut partners = self.neighbours();
-        let is_small = self.ring.servers().count() <= self.tuning.small_cluster;
+        partners.extend(self.ring.around(self.me));
+        let is_small = self.ring.machines() <= self.tuning.small_cluster;
         partners.extend(self.ring.servers().filter(|(_, is_down)| is_small || *is_down).map(|(peer, _)| peer));
         let machine = &self.profile().machine;
         partners.retain(|peer| self.member(*peer).is_some_and(|it| !it.is_laptop() && it.profile.machine != *machine));

@@ -205,6 +205,25 @@ impl Tree {
         }
     }
 
+    /// The fragment on one side of another, if that is in the same leaf.
+    #[inline(always)]
+    pub fn in_leaf_beside(&self, at: Cursor, forward: bool) -> Option<(Cursor, Fragment)> {
+        let index = if forward { at.index + 1 } else { at.index.wrapping_sub(1) };
+        Some((Cursor { index, ..at }, *self.leaf(at.leaf).get(index as usize).inspect(|_| count_step())?))
+    }
+
+    /// The nearest fragment on one side that shows, if it is in the same leaf and no marker comes first.
+    #[inline(always)]
+    pub fn shown_in_leaf(&self, at: Cursor, forward: bool) -> Option<(Cursor, Fragment)> {
+        count_step();
+        let (leaf, ends_gap) = (self.leaf(at.leaf), |one: &Fragment| !one.is_in_gap());
+        let index = match forward {
+            true => at.index as usize + 1 + leaf[at.index as usize + 1..].iter().position(ends_gap)?,
+            false => leaf[..at.index as usize].iter().rposition(ends_gap)?,
+        };
+        leaf[index].visible().then_some((Cursor { index: index as u32, ..at }, leaf[index]))
+    }
+
     fn leaves_from(&self, first: u32) -> impl Iterator<Item = u32> {
         std::iter::successors(Some(first), |&leaf| Some(self.leaves[leaf as usize].next).filter(|&next| next != NONE))
     }

@@ -7,50 +7,46 @@ use std::ops::Range;
 use retract_prose::is_line_end;
 
 use super::Repairer;
-use super::lines::{MOST_CELLS, MOST_ENDS, cells_among, edits_of, ends_from, is_erased, one, showed, spaces_at};
+use super::lines::{
+    MOST_CELLS, MOST_ENDS, cells_among, covering, edits_of, ends_from, is_erased, one, showed, spaces_at,
+};
 use super::strip::{Cell, Shows, cells_from};
 use crate::checkout::{Form, Standing, View};
-use crate::local::{Aside, Effect, Operation};
-use crate::review::lens::{Lens, When};
+use crate::local::Op;
+use crate::review::lens::{Lens, Past, When};
 use crate::rules::is_spare_end;
 
 impl Repairer<'_> {
-    /// Hides the line at a seam, if it shows at most spaces and has had words for everyone so far.
-    pub(super) fn drop_empty_line(&mut self, offset: u32) {
+    /// Hides the line at a seam, if it shows at most spaces and has had words for everyone so far. If the turn is written
+    /// already, `raced` has its step and an edit that it had not seen.
+    pub(super) fn drop_empty_line(&mut self, offset: u32, raced: Option<[Op; 2]>) {
         let view = self.view;
         // Ctrl-Z and redo pass through the empty lines that their author typed.
         let is_own = self.turn.held.iter().chain(self.turn.lifted).all(|target| target.own);
         let Some(line) = (!is_own).then(|| EmptyLine::at(view, offset)).flatten() else { return };
-        let graph = &view.history.graph;
-        let found = When::After(graph.heads.iter().map(|&head| graph.op(head)).collect());
-        let edits = edits_of(view, line.shown.iter().chain(&line.hidden));
-        let mut witnesses = Vec::from_iter([found].into_iter().chain(self.turn.undone.map(|op| When::Before(one(op)))));
-        let mut runs = Vec::new();
-        for &edit in &edits {
-            let run = view.history.chain(edit.chain).run;
-            if !runs.contains(&run) {
-                runs.push(run);
-                witnesses.extend([When::Before(one(edit)), When::After(one(view.tip(run)))]);
-            }
-        }
+        let (graph, edits) = (&view.history.graph, line.edits(view));
+        let mut witnesses = match raced {
+            Some(both) => Vec::from(both.map(|op| When::After(one(op)))),
+            None => vec![When::After(graph.heads.iter().map(|&head| graph.op(head)).collect())],
+        };
+        witnesses.extend(self.turn.undone.map(|op| When::Before(one(op))));
         // A part of a run leads to what that run had before it, or after it.
         witnesses.extend(edits.iter().find(|&&op| self.turned.holds(op)).map(|&op| When::Before(one(op))));
         witnesses.extend(edits.iter().rfind(|&&op| self.turned.holds(op)).map(|&op| When::After(one(op))));
         let is_decided = line.shown.iter().chain(&line.hidden).any(|cell| self.decided.contains_key(&cell.slot));
-        if is_decided || witnesses.into_iter().any(|when| line.was_empty(&Lens::new(&self.past, when))) {
+        if is_decided || line.has_been_empty(&self.past, &edits, witnesses) {
             return;
         }
         self.decided.extend(line.shown.iter().map(|cell| (cell.slot, Shows::No)));
-        let covers = line.shown.iter().map(|cell| Effect::Cover(cell.slot.into()));
         let (needs, targets) = self.conditions_of(edits, None);
-        self.decide(Operation::with([Aside::Pin.effect()].into_iter().chain(covers)), &needs, &targets);
+        self.decide(covering(&line.shown), &needs, &targets);
     }
 }
 
 struct EmptyLine {
     /// Its spaces and its line ends.
     shown: Vec<Cell>,
-    /// The index of the first of those ends.
+    /// The index of the first of those ends, or of the last space if it has none.
     end: usize,
     /// The words and the markers in it.
     hidden: Vec<Cell>,
@@ -59,7 +55,7 @@ struct EmptyLine {
 impl EmptyLine {
     fn at(view: View, offset: u32) -> Option<Self> {
         let (spaces @ Range { start, end }, [before, after]) = spaces_at(view, offset);
-        (before.is_none_or(is_line_end) && after.is_some_and(is_line_end)).then_some(())?;
+        (before.is_none_or(is_line_end) && after.map_or(start < end, is_line_end)).then_some(())?;
         let (mut shown, mut hidden): (Vec<_>, Vec<_>) =
             cells_among(view, spaces).partition(|it| it.shows == Shows::Yes);
         hidden.retain(|it| it.form == Form::Marker || (it.form == Form::Text && !is_erased(view, it)));
@@ -67,14 +63,31 @@ impl EmptyLine {
         hidden.iter().rfind(|it| it.form == Form::Text && it.char != ' ').filter(|it| !is_line_end(it.char))?;
         let ends = |from, forward| ends_from(view, from, forward) as usize;
         let most = match view.history.attachment() {
-            Some(_) => is_spare_end(view, end).then_some(1)?,
+            Some(_) => (after.is_some() && is_spare_end(view, end)).then_some(1)?,
             None if start == 0 => MOST_ENDS,
             None => ends(start, false),
         };
         let cell_at = |offset| cells_from(view, Some(view.slot_at(offset).1), true).next();
         let first_end = shown.len();
         shown.extend((end..).take(ends(end, true).min(most)).filter_map(cell_at));
-        Some(Self { shown, end: first_end, hidden })
+        Some(Self { end: first_end.min(shown.len().checked_sub(1)?), shown, hidden })
+    }
+
+    fn edits(&self, view: View) -> Vec<Op> {
+        edits_of(view, self.shown.iter().chain(&self.hidden))
+    }
+
+    /// Whether it was empty in one of some versions, or as a run of its `edits` found or left it.
+    fn has_been_empty(&self, past: &Past, edits: &[Op], mut versions: Vec<When<'static>>) -> bool {
+        let (view, mut runs) = (past.view, Vec::new());
+        for &edit in edits {
+            let run = view.history.chain(edit.chain).run;
+            if !runs.contains(&run) {
+                runs.push(run);
+                versions.extend([When::Before(one(edit)), When::After(one(view.tip(run)))]);
+            }
+        }
+        versions.into_iter().any(|when| self.was_empty(&Lens::new(past, when)))
     }
 
     /// Whether a version had its end with no words before it.

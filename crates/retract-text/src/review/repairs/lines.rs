@@ -14,16 +14,17 @@ use super::strip::{Cell, Shows, cells_from, gap_start};
 use crate::checkout::{Form, MarkKind, Standing, View};
 use crate::local::{Aside, Effect, Op, Operation};
 use crate::review::lens::{Edits, Lens, Past, When};
-use crate::rules::line_markers;
+use crate::rules::{line_markers, moves_lines};
 
 /// How many slots are read on each side of a seam, and so many line ends and spaces in it.
 pub(super) const MOST_CELLS: usize = 20_000;
 pub(super) const MOST_ENDS: usize = 16;
 
 impl Repairer<'_> {
-    /// Ends the line at a seam, if nobody has put the texts on its two sides together.
-    pub(super) fn part_lines(&mut self, offset: u32) {
-        let Some(joint) = Joint::at(self.view, offset) else { return };
+    /// Ends the line at a seam with at most a `gap` of ends, if nobody has put the texts on its two sides together.
+    pub(super) fn part_lines(&mut self, offset: u32, gap: Option<usize>) {
+        let Some(mut joint) = Joint::at(self.view, offset) else { return };
+        joint.in_a_row = joint.in_a_row.min(gap.unwrap_or(MOST_ENDS));
         let graph = &self.view.history.graph;
         let found = When::After(graph.heads.iter().map(|&head| graph.op(head)).collect());
         let witnesses = [found].into_iter().chain(self.turn.undone.map(|op| When::Before(one(op))));
@@ -138,16 +139,24 @@ impl<'v> Joint<'v> {
     /// Whether someone has put the two sides together, or found them so: in some versions, or at an edit there.
     pub fn was_one_line(&self, past: &Past, versions: impl Iterator<Item = When<'static>>) -> bool {
         let (view, mut all) = (self.view, Vec::from_iter(versions));
-        all.extend(self.sides.iter().map(|it| When::After(one(it.writer))));
-        all.extend(self.sides.iter().flat_map(|it| deleters(view, it)).map(|op| When::Before(one(op))));
-        let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
+        let run = |op: Op| view.history.chain(op.chain).run;
         // Whoever types a line in front of the next has the two on one line until the last key.
+        let finished = |key: Op| {
+            let later = self.ends.iter().map(|end| end.writer).filter(|&it| run(it) == run(key) && it.seq > key.seq);
+            later.min_by_key(|it| it.seq).unwrap_or(key)
+        };
+        all.extend([finished(self.sides[0].writer), self.sides[1].writer].map(|op| When::After(one(op))));
+        // Keys that erase a line may join it to the next on their way. Only where they end counts.
+        let has_cut_end =
+            |op: &Op| self.ends.iter().flat_map(|end| deleters(view, end)).any(|cut| run(cut) == run(*op));
+        let erasures = self.sides.iter().flat_map(|it| deleters(view, it));
+        all.extend(erasures.filter(|op| !has_cut_end(op)).map(|op| When::Before(one(op))));
+        let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
         let ends_own_line = |end: &Cell| {
-            let run = |cell: &Cell| view.history.chain(cell.writer.chain).run;
             let lens = Lens::new(past, When::Before(one(end.writer)));
             let before = cells_from(view, Some(view.point_before(end.slot)), false).take(MOST_CELLS);
             let mut line = before.filter(|it| showed(&lens, it)).take_while(|it| !is_line_end(it.char));
-            line.all(|it| run(&it) == run(end) && view.standing(it.writer) != Standing::InEffect)
+            line.all(|it| run(it.writer) == run(end.writer) && view.standing(it.writer) != Standing::InEffect)
         };
         all.extend(unwritten.filter(|end| !ends_own_line(end)).map(|end| When::Before(one(end.writer))));
         let after_cuts = self.cuts().map(|cut| When::After(one(self.last_deletion_with(cut))));
@@ -173,13 +182,19 @@ impl<'v> Joint<'v> {
             lens.differs_on(marker.writer)
                 && (view.standing(marker.writer) != Standing::InEffect || of_lines.contains(&marker.slot))
         };
+        let bounds_lines = |marker: &Cell| {
+            let role = lens.differs_on(marker.writer).then(|| view.marker(marker.slot)?.role).flatten();
+            role.is_some_and(|(_, opening)| moves_lines(view, opening))
+        };
         [false, true].into_iter().all(|forward| {
             let (mut cells, mut is_past_gap) = (cells_from(view, start, forward).take(MOST_CELLS), false);
             let verdict = cells.find_map(|cell| {
                 is_past_gap |= is_side(&cell);
                 match is_line_end(cell.char) {
                     true => (cell.shows == Shows::Yes || showed(lens, &cell)).then_some(false),
-                    false if cell.form == Form::Marker => (!is_past_gap && was_elsewhere(&cell)).then_some(false),
+                    false if cell.form == Form::Marker => {
+                        if is_past_gap { bounds_lines(&cell) } else { was_elsewhere(&cell) }.then_some(false)
+                    }
                     false => (is_past_gap && cell.char != ' ' && showed(lens, &cell)).then_some(true),
                 }
             });
@@ -196,6 +211,11 @@ pub(super) fn keeping<'c>(view: View, ends: impl IntoIterator<Item = &'c Cell>) 
         operation.effects.extend(by_age(view, hiders(view, cell).map(|(_, op)| op)).into_iter().map(Effect::Excuse));
     }
     operation
+}
+
+/// The operation that hides some cells.
+pub(super) fn covering<'c>(cells: impl IntoIterator<Item = &'c Cell>) -> Operation<'static> {
+    Operation::with([Aside::Pin.effect()].into_iter().chain(cells.into_iter().map(|it| Effect::Cover(it.slot.into()))))
 }
 
 pub(super) fn one(op: Op) -> Edits {
@@ -221,7 +241,7 @@ pub(super) fn by_age(view: View, ops: impl Iterator<Item = Op>) -> Vec<Op> {
     ops
 }
 
-fn hiders<'v>(view: View<'v>, cell: &Cell) -> impl Iterator<Item = (MarkKind, Op)> + use<'v> {
+pub(super) fn hiders<'v>(view: View<'v>, cell: &Cell) -> impl Iterator<Item = (MarkKind, Op)> + use<'v> {
     view.marks().hiders(cell.marks, cell.slot.n).filter(move |&(_, op)| view.standing(op) != Standing::Absent)
 }
 

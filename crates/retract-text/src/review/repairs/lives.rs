@@ -7,22 +7,18 @@ use std::ops::Range;
 use retract_prose::is_letter;
 use smallvec::SmallVec;
 
-use super::strip::{Cell, Shows, Strip, Unit, is_undone};
+use super::strip::{Cell, Shows, Strip, Unit};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View};
-use crate::local::{Aside, Op, Slot};
+use crate::local::{Aside, Op};
 use crate::review::lens::{Edits, Lens, Past, When};
 use crate::review::meter::is_spent;
-use crate::rules::key_before;
 
 /// Of the changes at a place, so many of the latest are read, and those that wrote what shows or deleted against it.
 const MOST_CHANGES: usize = 192;
 /// Fewer are where all of them would have more cells than this, but not fewer than the least.
 const MOST_CELLS: usize = 1_024 * MOST_CHANGES;
 const LEAST_CHANGES: usize = 8;
-
-/// A word is unfinished if its row changes it within so many keys, as after a space that is erased again.
-const SLIP_KEYS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Life {
@@ -36,26 +32,22 @@ pub(super) struct Life {
     is_seen: bool,
     /// When it last stood, that was only between two keys of a row.
     has_passed: bool,
-    /// The changes that began it, by their places in the order of age, but for those that a row of keys soon went on from.
-    finishers: SmallVec<[usize; 1]>,
 }
 
 /// The cell before which a change has left its writer's caret.
 struct Caret {
     key: Op,
     cell: usize,
-    /// The last few changes of the row that has led here, by their places in the order of age.
-    row: SmallVec<[usize; SLIP_KEYS]>,
 }
 
 impl Caret {
     /// `places` are the cells at which the change worked, in order.
-    fn after(strip: &Strip, places: &[(usize, Op)], row: SmallVec<[usize; SLIP_KEYS]>) -> Self {
+    fn after(strip: &Strip, places: &[(usize, Op)]) -> Self {
         let written = places.iter().filter(|&&(index, op)| strip.cells[index].writer == op);
         let last =
             written.filter(|it| strip.cells[it.0].form == Form::Text).max_by_key(|&&(index, op)| (op.seq, index));
         let edit = places.iter().find(|it| !strip.view.history.is_aside(it.1)).unwrap_or(&places[0]);
-        Self { key: edit.1, cell: last.map_or(places[0].0, |&(index, _)| index + 1), row }
+        Self { key: edit.1, cell: last.map_or(places[0].0, |&(index, _)| index + 1) }
     }
 
     /// Whether the run's next change types or erases on from here, among the `words` that it found.
@@ -155,26 +147,6 @@ fn was_half_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
     word.cells().windows(2).any(|pair| is_typed_on(strip, past, pair[0]..pair[1], key))
 }
 
-/// The same, or typing on at its end, or erasing in it.
-fn was_being_typed(strip: &Strip, past: &Past, word: &Unit, key: Op) -> bool {
-    let (view, cells, last) = (strip.view, &strip.cells, *word.span().end());
-    let goes_on = |next: usize| is_letter(cells[next].char) && is_typed_on(strip, past, last..next + 1, key);
-    let is_erased_through = |next: usize| {
-        let earlier = strip.marking(&cells[last], MarkKind::Delete).filter_map(|op| key_before(view, op));
-        let mut earlier = earlier.filter(|&op| strip.marking(&cells[next], MarkKind::Delete).any(|it| it == op));
-        !cells[next].char.is_whitespace() && earlier.any(|op| !past.saw(op, key))
-    };
-    let next = (last + 1..cells.len()).find(|&it| view.history.is_row(cells[last].slot, cells[it].slot));
-    let is_slip = |&index: &usize| {
-        let is_typists = |op: &Op| view.history.chain(op.chain).run == view.history.chain(cells[index].slot.chain).run;
-        let mut erasers = strip.marking(&cells[index], MarkKind::Delete).filter(is_typists);
-        erasers.any(|op| !past.includes(key, op) && !past.saw(op, key))
-    };
-    was_half_typed(strip, past, word, key)
-        || word.cells().iter().any(is_slip)
-        || next.is_some_and(|next| goes_on(next) || is_erased_through(next))
-}
-
 /// Whether the row of the first of some cells goes on among the others, by an edit that raced a `key`.
 fn is_typed_on(strip: &Strip, past: &Past, cells: Range<usize>, key: Op) -> bool {
     let (view, left) = (strip.view, &strip.cells[cells.start]);
@@ -185,63 +157,13 @@ fn is_typed_on(strip: &Strip, past: &Past, cells: Range<usize>, key: Op) -> bool
     })
 }
 
-/// What someone wrote at one place.
-pub(in crate::review) struct Written {
-    /// Oldest first.
-    pub words: Vec<Vec<Slot>>,
-    /// The characters of two words that touch.
-    pub seams: Vec<[Slot; 2]>,
-}
-
-/// That around some slots. `None` if there is too much there to tell.
-pub(in crate::review) fn written_at(past: &Past, first: Slot, last: Slot) -> Option<Written> {
-    let (view, strip) = (past.view, Strip::around_slots(past, first, last)?);
-    let lives = Some(lives_within_bounds(&strip, past, |op| !is_undone(view, op))).filter(|(_, is_whole)| *is_whole)?.0;
-    let run = |index: &usize| view.history.chain(strip.cells[*index].slot.chain).run;
-    let is_of_one_run = |unit: &Unit| unit.cells().iter().all(|it| run(it) == run(&unit.cells()[0]));
-    let is_part = |unit: &Unit| {
-        let counts = |whole: &Unit, life: &Life| {
-            life.is_written(view) && (!life.finishers.is_empty() || (life.since.is_none() && is_of_one_run(whole)))
-        };
-        let mut wholes = lives.iter().filter(|(whole, life)| *whole != unit && counts(whole, life));
-        // Letters that a colleague put against it later have not made it theirs.
-        let (first, writer) = (unit.cells()[0], |index: usize| strip.cells[index].writer);
-        let was_there = |index: &usize| run(index) == run(&first) || past.includes(writer(first), writer(*index));
-        wholes.any(|(whole, _)| {
-            unit.cells().iter().all(|index| whole.cells().contains(index)) && whole.cells().iter().all(was_there)
-        })
-    };
-    // Whoever typed on from a word had not finished it, although a colleague may have seen it meanwhile. Amid racing keys
-    // no edit may have finished it at all.
-    let is_finished = |unit: &Unit, life: &Life| {
-        let is_row = |pair: &[usize]| view.history.is_row(strip.cells[pair[0]].slot, strip.cells[pair[1]].slot);
-        let is_own = if life.since.is_some() { unit.cells().windows(2).all(is_row) } else { is_of_one_run(unit) };
-        !life.finishers.is_empty() || (is_own && !is_part(unit))
-    };
-    let written = lives.iter().filter(|(unit, life)| life.is_written(view) && is_finished(unit, life));
-    let (mut words, mut seams, slot) = (Vec::new(), Vec::new(), |index: usize| strip.cells[index].slot);
-    for (unit, _) in written {
-        match unit {
-            Unit::Word(cells) => words.push(Vec::from_iter(cells.iter().copied().map(slot))),
-            Unit::Seam(cells) => seams.push(cells.map(slot)),
-        }
-    }
-    words.sort_by_cached_key(|word| word.iter().map(|&slot| view.history.clock(view.history.writer(slot))).max());
-    Some(Written { words, seams })
-}
-
 pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
-    lives_within_bounds(strip, past, |_| true).0
-}
-
-/// By the operations that count. Also says whether all their changes were read.
-fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) -> (Lives, bool) {
     let (view, history) = (strip.view, strip.view.history);
     let change = |op: Op| history.graph.change_of(history.lv(op));
     // Each change, with the cells at which its operations worked.
     let mut places = BTreeMap::<u32, Vec<(usize, Op)>>::new();
     for index in 0..strip.cells.len() {
-        for op in strip.edits(index..index + 1).into_iter().filter(|&op| counts(op)) {
+        for op in strip.edits(index..index + 1) {
             places.entry(change(op).start).or_default().push((index, op));
         }
     }
@@ -254,7 +176,6 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
     };
     let most = (MOST_CELLS / strip.cells.len().max(1)).clamp(LEAST_CHANGES, MOST_CHANGES);
     let latest = changes.split_off(changes.len().saturating_sub(most));
-    let is_whole = changes.iter().all(|places| places.iter().any(shows));
     changes.retain(|places| places.iter().any(shows));
     changes.extend(latest);
 
@@ -262,7 +183,7 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
     // What each change began, until the next key shows it to have been passing.
     let mut fresh = BTreeMap::<u32, Vec<Unit>>::new();
     let mut carets = BTreeMap::<u32, Caret>::new();
-    for (age, places) in changes.iter().enumerate().take_while(|_| !is_spent()) {
+    for places in changes.iter().take_while(|_| !is_spent()) {
         let op = places[0].1;
         let [before, after] = [false, true].map(|after| read(strip, past, op, after));
         let nearest = |unit: &Unit| {
@@ -274,29 +195,6 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
         let previous = history.prev(history.graph.op(change(op).start)).map(|prev| change(prev).start);
         let key = previous.and_then(|it| carets.get(&it)).filter(|it| it.leads_to(strip, places, &before));
         let mut passing = key.and(previous).and_then(|previous| fresh.remove(&previous)).unwrap_or_default();
-        // A colleague's letters may have come between two keys. Overwriting begins a new row.
-        let edited = || places.iter().filter(|&&(_, op)| !history.is_aside(op));
-        let [writes, erases] =
-            [true, false].map(|wrote| edited().any(|it| (strip.cells[it.0].writer == it.1) == wrote));
-        let goes_on = |caret: &&Caret| {
-            let is_old = |unit: &&Unit| unit.cells().iter().all(|&it| past.includes(caret.key, strip.cells[it].writer));
-            caret.leads_to(strip, places, &Vec::from_iter(before.iter().filter(is_old).cloned()))
-        };
-        let caret = previous.and_then(|it| carets.get(&it)).filter(goes_on).filter(|_| !(writes && erases));
-        let mut row = caret.map(|it| it.row.clone()).unwrap_or_default();
-        // What the key before spelt has only passed, and so has what anyone has just spelt, if this key ends it.
-        for (unit, life) in lives.iter_mut().filter(|(unit, it)| !it.finishers.is_empty() && !after.contains(unit)) {
-            let (stood, span) = (before.contains(unit), unit.span());
-            let changes_it = |&(index, op): &(usize, Op)| {
-                let (cell, is_written) = (&strip.cells[index], strip.cells[index].writer == op);
-                let follows = history.is_row(strip.cells[*span.end()].slot, cell.slot);
-                span.contains(&index) || (stood && is_written) || (follows && (stood || is_letter(cell.char)))
-            };
-            let is_recent = |by: &usize| row.last() == Some(by) || (stood && row.first().is_some_and(|it| it <= by));
-            life.finishers.retain(|by| !is_recent(by) || !edited().any(changes_it));
-        }
-        row.drain(..row.len() / SLIP_KEYS);
-        row.push(age);
         for unit in &before {
             let life = lives.entry(unit.clone()).or_default();
             // A colleague who lags still sees what the next key has ended.
@@ -306,7 +204,7 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
                 life.end(past, nearest(unit), key.filter(|_| is_typed()).map(|it| it.key));
             }
         }
-        carets.insert(change(op).start, Caret::after(strip, places, row));
+        carets.insert(change(op).start, Caret::after(strip, places));
         passing.retain(|unit| after.contains(unit));
         for unit in after.into_iter().filter(|unit| !before.contains(unit)) {
             let (life, by) = (lives.entry(unit.clone()).or_default(), nearest(&unit));
@@ -319,8 +217,6 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
             }
             life.lasted |= is_freed(strip, &unit, by);
             (life.since, life.has_passed) = (Some(by), false);
-            let is_finished = view.standing(by) != Standing::Withdrawn && !was_being_typed(strip, past, &unit, by);
-            life.finishers.extend(is_finished.then_some(age));
             passing.push(unit);
         }
         fresh.insert(change(op).start, passing);
@@ -358,5 +254,5 @@ fn lives_within_bounds(strip: &Strip, past: &Past, counts: impl Fn(Op) -> bool) 
     for unit in left.into_iter().chain(witnessed).chain(released).chain(met) {
         lives.entry(unit).or_default().lasted = true;
     }
-    (lives, is_whole)
+    lives
 }

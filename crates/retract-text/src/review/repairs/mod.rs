@@ -3,6 +3,37 @@
 //! Edits guard their words against a revert that races them. They cannot foresee every state that reverts lead to, and
 //! earlier releases wrote fewer guards. A *repair* is plain keeps, covers and soft spaces. It acts only while the edits at its
 //! place stand as they did when it was written, so it goes with an undo and comes back with the next.
+//!
+//! 1. The change is supposed, and the words at each seam are looked at. They pass if nobody has come near since the
+//!    edits, or if they read as those edits or the latest one there found or left them. For an undo, so does a word
+//!    that stood before its revert.
+//! 2. Otherwise the place is read before and after each change that touched it. That gives every word that has stood
+//!    there, with the edits that began and ended it. It needs no stored record, so it serves text of any release. What
+//!    stood only between two keys of a row does not count.
+//! 3. Each letter of a formed word goes to the latest word that it has been part of, and that word shows whole, unless
+//!    someone has since deleted the rest of it. A letter that is left over goes, unless it is another run's standing
+//!    work: then its last word stays. Words that others have written between are not joined again. Two words that never
+//!    touched get a space. Where edits have raced, no letter and no deletion of a standing edit is overruled.
+//! 4. A repair needs the edits at its place that are in effect, and lasts while the reverts there stand. So it goes
+//!    with an undo. Reports list what it keeps and hides, under the name of the edit that it serves.
+//!
+//! The places that others have come near are found first, and a change that has none is not supposed. A place is read
+//! for 3 blanks on each side, 96 hidden slots from each end of a gap (32,768 before a repair is written), its latest
+//! 192 changes, or fewer in a long gap, and those that made what shows. Beside a longer gap no letter is shown or
+//! hidden. Scripts without spaces are not read. A revert, an undo or a Ctrl-Z with many places is planned on a copy,
+//! off the event loop. Words that racing edits formed are left as they are, and marked `merged`. So is a word that has
+//! others' words between its letters. A repair sees only what its writer holds. So a server that gets a change which
+//! raced one of the latest 64 such turns judges the words where the two met, for some 20 ms at a time, and writes those
+//! repairs in a change of its own (`raced_words.rs`). What it does not reach stays marked.
+//!
+//! A choice or a settlement looks each new word of its result up among those that people meant to write (`written.rs`),
+//! and parts it or makes it whole (`review/whole_words.rs`).
+//!
+//! A key guards its word only against other runs. So a revert of part of a run that is still open writes soft spaces at
+//! the ends of what it brings back and hides. So does a revert or an undo of a move. A revert or an undo also turns a
+//! space soft that would be doubled if another run there were being taken back at once (`review/repairs/blanks.rs`).
+//! The settlement `keep` writes one between two whole words that it makes neighbours for the first time, and leaves a
+//! value as it reads if it would show only a part of it.
 
 mod blanks;
 mod empty_lines;
@@ -10,18 +41,22 @@ mod guards;
 mod last_line;
 mod lines;
 mod lives;
+mod newcomers;
+mod parting;
 mod quiet;
+mod raced_gaps;
 mod raced_lines;
 mod raced_words;
 mod remnants;
 mod strip;
 mod tiling;
+mod written;
 
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(super) use self::lives::{Written, written_at};
+pub(super) use self::written::written_at;
 
 use self::guards::Guard;
 use self::last_line::ShortEnd;
@@ -29,13 +64,17 @@ use self::lives::{Lives, lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, Cell, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
+use self::written::backspace_before;
 use super::blame::Blame;
 use super::choices::Decision;
+use super::ground::Ground;
 use super::lens::{Lens, Past, When, holds};
 use super::meter::affords;
+use super::shelf::Kept;
+use super::without;
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::{History, Level};
-use crate::local::{Aside, Effect, Link, Op, Operation, Origins, RunIx, Slot, Slots, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::rules::key_before;
 use crate::{Document, Patches};
@@ -47,6 +86,9 @@ const NEARING_STEPS: usize = 50;
 
 /// What the repairs so far do, since the next strip may overlap theirs.
 type Decided = FxHashMap<Slot, Shows>;
+
+/// Some repairs, and the slots at the first and the last seam that was looked at.
+type Judged = (Vec<Decision>, Vec<Slots>);
 
 /// The edits that a change takes back and brings back.
 #[derive(Clone, Copy)]
@@ -69,9 +111,39 @@ impl Turn<'_> {
     }
 }
 
+/// The repairs that a preview has planned.
+pub(super) struct Foreseen {
+    repairs: Vec<Decision>,
+    /// All that they depend on besides their ground.
+    short_end: Option<ShortEnd>,
+}
+
 impl Document {
-    /// The repairs of a revert that makes the targets `held` odd, and the odd ones `lifted` even.
-    pub(crate) fn repairs_for(&mut self, held: &[Target], lifted: &[Target]) -> Vec<Operation<'static>> {
+    /// The repairs of a revert that makes the targets `held` odd, and the odd ones `lifted` even. Its choices leave some
+    /// edits `kept`.
+    pub(crate) fn repairs_for(&mut self, held: &[Target], lifted: &[Target], kept: &[Ops]) -> Vec<Operation<'static>> {
+        let is_plain = lifted.is_empty() && kept.is_empty() && !self.present.is_supposing();
+        let foreseen = is_plain.then(|| self.view().foreseen(held)).flatten();
+        let repairs = foreseen.map_or_else(|| self.plan_repairs(held, lifted, kept).0, |(_, it)| it.repairs.clone());
+        repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
+    }
+
+    /// The same for a preview, which keeps them for its revert.
+    pub(crate) fn foresee_repairs(&mut self, held: &[Target], lifted: &[Target]) -> Vec<Operation<'static>> {
+        if !lifted.is_empty() {
+            return self.repairs_for(held, lifted, &[]);
+        }
+        let (ground, foreseen) =
+            self.view().foreseen(held).map(|(ground, it)| (Some(ground), it)).unwrap_or_else(|| {
+                let ((repairs, judged), view) = (self.plan_repairs(held, &[], &[]), self.view());
+                let ground = Ground::of(view, held, None, view.read_by_repairs(judged));
+                (ground, Foreseen { repairs, short_end: ShortEnd::of(view) }.into())
+            });
+        ground.into_iter().for_each(|ground| self.view().shelf().keep_repairs(held, (ground, foreseen.clone())));
+        foreseen.repairs.iter().map(|repair| repair.clone().intern(&mut self.history)).collect()
+    }
+
+    fn plan_repairs(&mut self, held: &[Target], lifted: &[Target], kept: &[Ops]) -> Judged {
         let (view, mut holds, mut decided) = (self.view(), Vec::new(), Decided::default());
         for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
             let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
@@ -82,8 +154,14 @@ impl Document {
             decided.insert(slot, if shows { Shows::Yes } else { Shows::No });
         }
         let (history, turn) = (&self.history, Turn { held, lifted, undone: None });
-        let repairs = self.present.repairs_after(history, turn, decided, supposing(history, [held, lifted]));
-        holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
+        let rest = |target: &Target| {
+            let edits = without(&Ops::normalize(history.target_ops(target)), kept).into();
+            Some(Target { edits, ..*target }).filter(|it| !it.edits.is_empty())
+        };
+        let going = if kept.is_empty() { held.to_vec() } else { held.iter().filter_map(rest).collect() };
+        let (repairs, places) =
+            self.present.repairs_after(history, turn, decided, supposing(history, [&going, lifted]));
+        (holds.into_iter().chain(repairs).collect(), places)
     }
 
     /// The repairs for writing some levels, by which a step is undone or cancelled.
@@ -95,7 +173,7 @@ impl Document {
             present.suppose_levels(history, if begins { levels } else { &[] }, watch);
         };
         let turn = Turn { held, lifted, undone: Some(undone) };
-        let repairs = present.repairs_after(history, turn, Decided::default(), suppose);
+        let (repairs, _) = present.repairs_after(history, turn, Decided::default(), suppose);
         repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
     }
 }
@@ -118,7 +196,7 @@ impl Checkout {
         [held, lifted]: [&[Target]; 2],
     ) -> Vec<Decision> {
         let turn = Turn { held, lifted, undone: None };
-        self.repairs_after(history, turn, Decided::default(), supposing(history, supposed))
+        self.repairs_after(history, turn, Decided::default(), supposing(history, supposed)).0
     }
 
     /// `suppose` begins to show the text as the turn leaves it, or ends that.
@@ -128,20 +206,22 @@ impl Checkout {
         turn: Turn,
         decided: Decided,
         suppose: impl Fn(&mut Self, bool, &mut Watch),
-    ) -> Vec<Decision> {
+    ) -> Judged {
         let (turned, mut patches) = (turn.edits(history), Patches::new());
         let calm = Calm::new(self.view(history), &turned);
         let disturbed = (!turn.parts_open_run(history)).then(|| calm.disturbed(turn.held, turn.lifted)).flatten();
         if disturbed.as_ref().is_some_and(Vec::is_empty) {
-            return Vec::new();
+            return Judged::default();
         }
         let short_end = ShortEnd::of(self.view(history));
         suppose(self, true, &mut Watch::patches(&mut patches));
         let view = self.view(history);
         let seams = view.seams_near(&patches, disturbed.as_deref());
+        let ends = [seams.iter().min(), seams.iter().max()].into_iter().flatten().filter(|_| view.size().chars > 0);
+        let places = ends.map(|&offset| view.slot_at(offset.min(view.size().chars - 1)).0.into()).collect();
         let repairs = view.repairs(seams, (turn, short_end), &turned, decided);
         suppose(self, false, &mut Watch::Nothing);
-        repairs
+        (repairs, places)
     }
 }
 
@@ -171,6 +251,11 @@ fn changed_ranges(patches: &Patches) -> Vec<Range<u32>> {
 }
 
 impl View<'_> {
+    fn foreseen(self, held: &[Target]) -> Option<Kept<Foreseen>> {
+        let (ground, foreseen) = self.shelf().repairs(held)?;
+        (foreseen.short_end == ShortEnd::of(self)).then_some((ground.carried(self, None)?.0, foreseen))
+    }
+
     /// The seams of what some patches have just changed. If some slots are given, only those among the words there.
     fn seams_near(self, patches: &Patches, slots: Option<&[Slots]>) -> Vec<u32> {
         let words = |slots: &Slots| {
@@ -205,9 +290,10 @@ impl View<'_> {
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
         let needs_guards = has_moves || turn.parts_open_run(self.history);
         for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
-            repairer.part_lines(offset);
-            repairer.drop_empty_line(offset);
-            short_end.and_then(|end| repairer.fit_line_ends(offset, end));
+            let earlier = repairer.repairs.len();
+            repairer.part_lines(offset, short_end.map(|it| it.gap));
+            repairer.drop_empty_line(offset, None);
+            short_end.and_then(|end| repairer.fit_line_ends(offset, end, repairer.repairs.len() > earlier));
             if is_wordless(self, offset) {
                 continue;
             }
@@ -355,10 +441,12 @@ impl<'a> Repairer<'a> {
         // It may have come between two of their keys, and found half a word.
         let goes_past = |latest: Op| {
             let next = turned.clone().find(|&key| !self.past.includes(latest, key));
-            next.and_then(|key| key_before(view, key)).is_some()
+            next.and_then(|key| key_before(view, key).or_else(|| backspace_before(view.history, key))).is_some()
         };
-        let latest = latest.filter(|&latest| !goes_past(latest));
-        let witnesses = [(latest, true), (turned.clone().next(), false), (turned.next_back(), true)];
+        let (amid, first) = (latest.filter(|&latest| goes_past(latest)), turned.clone().next());
+        // Then the first of them here found that too.
+        let first = first.filter(|&first| amid.is_none_or(|amid| !self.past.saw(first, amid)));
+        let witnesses = [(latest.filter(|_| amid.is_none()), true), (first, false), (turned.next_back(), true)];
         // An undo gives back the words that its revert found, also those that nobody wrote.
         let witnesses = witnesses.into_iter().chain([(self.turn.undone, false)]);
         for (op, after) in witnesses.filter_map(|(op, after)| Some((op?, after))) {
@@ -369,7 +457,9 @@ impl<'a> Repairer<'a> {
         if formed.is_empty() || !affords(strip.cells.len() + edits.len()) {
             return None;
         }
-        let lives = lives(strip, &self.past);
+        let (lives, mut suspects) = (lives(strip, &self.past), formed.clone());
+        // What has shown with no edit to begin it must read the same whenever that state comes back.
+        suspects.retain(|unit| !lives.get(unit).is_some_and(|it| it.is_written(view) && it.birth(view).is_none()));
         formed.retain(|unit| !lives.get(unit).is_some_and(|life| life.is_written(view)));
         // The rest of a word, which a race has deleted, may lie further away.
         let is_part = |unit: &Unit, word: &Unit| matches!(unit, Unit::Word(cells) if cells.iter().all(|it| word.cells().contains(it)));
@@ -378,17 +468,31 @@ impl<'a> Repairer<'a> {
         });
         let must_stay = |index| self.is_others_letter(strip, index) && !self.is_turned(&strip.cells[index]);
         let repair = (!formed.is_empty()).then(|| tiling::repair(self, strip, &lives, &now, &formed));
-        repair.filter(|repair| !repair.hides.iter().copied().any(must_stay) && !self.overrules(strip, &lives, repair))
+        let loses = |it: &Repair| it.hides.iter().copied().any(must_stay) || self.overrules(strip, &lives, it);
+        self.part_the_rest(strip, &suspects, repair.filter(|it| !loses(it)))
     }
 
-    /// Whether a cell is a standing letter of another run.
+    /// Whether a cell is a standing letter of someone else.
     fn is_others_letter(&self, strip: &Strip, index: usize) -> bool {
+        strip.cells[index].char.is_alphanumeric() && self.is_others(strip, index)
+    }
+
+    /// The same for any character. The edits that a revert leaves of a run count as someone else's.
+    fn is_others(&self, strip: &Strip, index: usize) -> bool {
         let (view, cell) = (self.view, &strip.cells[index]);
         let run = view.history.chain(cell.writer.chain).run;
-        cell.char.is_alphanumeric()
-            && view.standing(cell.writer) == Standing::InEffect
-            && self.turn.held.iter().chain(self.turn.lifted).all(|target| target.run != run)
+        view.standing(cell.writer) == Standing::InEffect
+            && !self.turned.holds(cell.writer)
+            && self.turn.held.iter().chain(self.turn.lifted).all(|target| target.run != run || !target.own)
             && !strip.marking(cell, MarkKind::Delete).any(|op| view.acts(MarkKind::Delete, op))
+    }
+
+    /// Whether a cell is a letter of the edits that are being brought back.
+    fn is_lifted_letter(&self, strip: &Strip, index: usize) -> bool {
+        let cell = &strip.cells[index];
+        cell.char.is_alphanumeric()
+            && self.turned.holds(cell.writer)
+            && self.view.standing(cell.writer) == Standing::InEffect
     }
 
     /// Whether the turned edits wrote a cell, or have hidden it.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::strip::{LONGEST_TOKEN, gap_start};
+use super::written::backspace_before;
 use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch, View};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Slot, Slots, Target};
 use crate::review::meter::{affords, spend};
@@ -81,11 +82,12 @@ impl<'a> Calm<'a> {
     /// Whether some words must read as the turned edits found or left them.
     pub fn is_quiet(&self, words: Range<u32>) -> bool {
         let (view, history) = (self.view, self.view.history);
-        let (mut first_turned, mut last_other, mut standing, mut left) = (None::<u32>, 0, None, words.len() as u32);
+        let (mut first_turned, mut last_other, mut standing, mut left) = (None, 0, None, words.len() as u32);
         let mut is_plain = |op: Op| match view.standing(op) {
             Standing::Absent => true,
             now if self.turned.holds(op) => {
-                first_turned = Some(history.clock(op).min(first_turned.unwrap_or(u32::MAX)));
+                let this = (history.clock(op), op);
+                first_turned = Some(first_turned.map_or(this, |first| this.min(first)));
                 (now == Standing::Withdrawn && history.is_aside(op)) || *standing.get_or_insert(now) == now
             }
             _ => {
@@ -110,7 +112,9 @@ impl<'a> Calm<'a> {
                 break;
             }
         }
-        first_turned.is_some_and(|first| last_other < first)
+        // A row of backspaces may have begun beyond a colleague's text.
+        let began = |first: Op| history.clock(backspace_before(history, first).unwrap_or(first));
+        first_turned.is_some_and(|(time, first)| last_other < time && last_other < began(first))
     }
 
     /// Before some targets are turned: the slots at whose ends the words may not be quiet afterwards. That costs less than
@@ -123,6 +127,14 @@ impl<'a> Calm<'a> {
         let expected = if lifted.is_empty() { Standing::InEffect } else { Standing::Reverted };
         let scout = Scout { calm: self, expected, began: self.turned.ops.iter().map(first).min()? };
         let (touched, mut disturbed) = self.reach(held.iter().chain(lifted))?;
+        if let Some(near) = view.near_newcomers(self.turned, expected, &touched) {
+            let near =
+                near.into_iter().filter(|it| it.writer != Standing::Absent).take_while(|_| affords(FINDING_STEPS));
+            let is_calm =
+                |it: &Stretch| scout.is_calm(it) && [false, true].iter().all(|&way| scout.beyond(it, way).is_some());
+            disturbed.extend(near.filter(|it| !is_calm(it)).map(|it| it.slots));
+            return Some(disturbed);
+        }
         // The ends of the stretches that have been looked at, by their starts.
         let mut passed = FxHashMap::<Slot, u32>::default();
         for mut slots in touched {

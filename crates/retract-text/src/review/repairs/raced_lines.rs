@@ -9,17 +9,17 @@ use std::ops::Range;
 use retract_prose::is_line_end;
 
 use super::lines::{
-    Joint, MOST_CELLS, MOST_ENDS, by_age, cells_among, deleters, edits_of, ends_from, keeping, one, showed, spaces_at,
+    Joint, MOST_CELLS, MOST_ENDS, by_age, cells_among, covering, deleters, ends_from, one, showed, spaces_at,
 };
-use super::strip::{Cell, Shows, cells_from, gap_start};
+use super::strip::{Cell, cells_from, gap_start};
 use crate::change::Role;
-use crate::checkout::{Form, MarkKind, OpSet, Point, Standing, Stretch, View};
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
+use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots};
 use crate::review::lens::{Lens, Past, When, holds};
 
 /// How much of a line is searched for its hidden end, of a gap, and of a row of keys.
 const LONGEST_LINE: usize = 4_000;
-const MOST_STRETCHES: usize = 256;
+pub(super) const MOST_STRETCHES: usize = 256;
 const STRETCHES_OF_ROW: usize = 16;
 
 /// A repair, with the edit in whose writer's name it is made.
@@ -31,9 +31,13 @@ pub(crate) struct RacedLine {
 impl View<'_> {
     /// The characters before which some operations, which others had not seen, may have left a line end hidden, or a line empty.
     pub(crate) fn joints_near(self, ops: Ops) -> Vec<Slot> {
-        let (history, none) = (self.history, OpSet::EMPTY);
+        let (history, size, none) = (self.history, self.size().chars, OpSet::EMPTY);
         let has_end = |slots: Slots| slots.each().take(MOST_CELLS).any(|slot| is_line_end(history.char(slot)));
         let stretches = self.touched_by(ops).into_iter().flat_map(|slots| self.stretches_in(slots, &none));
+        let mut stretches = stretches.filter(|it| !self.is_amid_line(it)).peekable();
+        if stretches.peek().is_none() {
+            return Vec::new();
+        }
         let places = BTreeSet::from_iter(stretches.map(|it| {
             let start = self.offset_of(it.start()).chars;
             if it.visible { (start, start + it.slots.len(), has_end(it.slots)) } else { (start, start, false) }
@@ -58,11 +62,38 @@ impl View<'_> {
         };
         let due = |offset| match Joint::room_at(self, offset) {
             Some(room) => hides_end(&room).then(|| self.slot_at(room.end).0),
-            None => {
-                self.spare_ends(offset).first().map(|end| end.slot).or_else(|| Some(self.short_gap(offset)?.1.slot))
+            None => (self.spare_ends(offset).first().map(|end| end.slot))
+                .or_else(|| Some(self.short_gap(offset)?.1.slot))
+                .or_else(|| Some(self.below_raced_cut(offset)?.0.slot)),
+        };
+        let is_in_tail = |&at: &u32| ends_from(self, at, false) > 0 && at + ends_from(self, at, true) == size;
+        let mut joints = Vec::from_iter(offsets.iter().copied().filter_map(due));
+        // The end of the text is judged last, since a line that gets its ends back can leave too many there.
+        if (!joints.is_empty() || offsets.last().is_some_and(is_in_tail)) && ends_from(self, size, false) > 0 {
+            joints.insert(0, self.slot_at(size - 1).0);
+        }
+        joints
+    }
+
+    /// Whether a stretch plainly has words on both sides, and no line end between those, hidden or not. Most keys do.
+    fn is_amid_line(self, stretch: &Stretch) -> bool {
+        let (history, none) = (self.history, OpSet::EMPTY);
+        // Whether the nearest of some slots that decides anything is part of a word.
+        let verdict = |one: &Stretch, shows: bool, forward: bool| {
+            let (chain, slots) = (history.chain(one.slots.chain), one.slots.start..one.slots.end);
+            let decides = |n: u32| Some(chain.char(n)).filter(|&c| is_line_end(c) || (shows && c != ' '));
+            match slots.len() {
+                len if len > MOST_CELLS && !shows => Some(false),
+                _ if one.form == Form::Marker => None,
+                _ if forward => { slots }.find_map(decides).map(|c| !is_line_end(c)),
+                _ => slots.rev().find_map(decides).map(|c| !is_line_end(c)),
             }
         };
-        offsets.into_iter().filter_map(due).collect()
+        let has_word = |from, forward| {
+            let mut near = self.stretches(from, forward, &none).take(STRETCHES_OF_ROW);
+            near.find_map(|one| verdict(&one, one.visible, forward)) == Some(true)
+        };
+        verdict(stretch, false, true).is_none() && has_word(stretch.start(), false) && has_word(stretch.end(), true)
     }
 
     /// Where the keys before an offset began, unless they are of the same chain as some operations.
@@ -100,7 +131,7 @@ impl View<'_> {
         Slots::normalize(all).into_vec()
     }
 
-    fn is_of_server(self, op: Op) -> bool {
+    pub(super) fn is_of_server(self, op: Op) -> bool {
         self.history.run_of(op.chain).opening.role == Role::Attributes
     }
 
@@ -108,40 +139,16 @@ impl View<'_> {
     pub(crate) fn raced_line(self, racer: Op, before: Slot) -> Option<RacedLine> {
         let offset = self.offset_of(self.point_before(before)).chars;
         let ends = ends_from(self, offset, true);
-        let parted = self.parted_line(racer, offset).or_else(|| self.widened_gap(racer, offset));
-        parted.or_else(|| (offset..=offset + ends).find_map(|at| self.dropped_line(at)))
+        self.parted_line(racer, offset)
+            .or_else(|| self.widened_gap(racer, offset))
+            .or_else(|| (offset..=offset + ends).find_map(|at| self.dropped_line(at)))
+            .or_else(|| self.narrowed_gap(racer, offset))
+            .or_else(|| (offset + ends == self.size().chars).then(|| self.long_tail(racer))?)
     }
 
-    /// The hidden line ends among the shown ones at an offset, and the first character of the next line.
-    fn short_gap(self, offset: u32) -> Option<(Vec<Cell>, Cell)> {
-        let [before, after] = [false, true].map(|forward| ends_from(self, offset, forward));
-        (before + after > 0 && offset + after < self.size().chars).then_some(())?;
-        let next = cells_from(self, gap_start(self, offset - before), true).take(MOST_ENDS);
-        let ends = next.filter(|it| it.form == Form::Text).take_while(|it| is_line_end(it.char));
-        let hidden = Some(Vec::from_iter(ends.filter(|it| it.shows == Shows::No))).filter(|it| !it.is_empty())?;
-        Some((hidden, cells_from(self, Some(self.slot_at(offset + after).1), true).next()?))
-    }
-
-    /// What shows those, if they went to fit the end of the text while someone added that line after them.
-    fn widened_gap(self, racer: Op, offset: u32) -> Option<RacedLine> {
-        let (history, past, (mut ends, next)) = (self.history, Past::new(self), self.short_gap(offset)?);
-        let lens = Lens::new(&past, When::After(one(next.writer)));
-        let before = cells_from(self, Some(self.point_before(next.slot)), false).take(MOST_CELLS);
-        let row = before.skip_while(|it| !showed(&lens, it)).take_while(|it| it.form != Form::Marker);
-        let due = row.filter(|it| showed(&lens, it)).take_while(|it| is_line_end(it.char)).count();
-        ends.retain(|end| showed(&lens, end));
-        ends.truncate(
-            due.saturating_sub(ends_from(self, self.offset_of(self.point_before(next.slot)).chars, false) as usize),
-        );
-        let cut = by_age(self, deleters(self, ends.first()?).filter(|&op| self.acts(MarkKind::Delete, op))).pop();
-        let rest = self.size().chars - offset;
-        let mut is_new = rest as usize <= MOST_CELLS;
-        self.each_visible(offset..offset + if is_new { rest } else { 0 }, |slots| {
-            let is_blank = || slots.each().all(|slot| history.char(slot).is_whitespace());
-            is_new &= !past.includes(cut.unwrap_or(racer), history.writer(slots.first())) || is_blank();
-        });
-        let edits = edits_of(self, ends.iter().chain([&next]));
-        is_new.then(|| self.while_they_stand(keeping(self, &ends), &edits, offset, next.writer, racer))?
+    pub(super) fn is_kept_by_server(self, marks: MarkList, slot: Slot) -> bool {
+        let mut keeps = self.marks().live_of_kind(marks, slot.n, MarkKind::Keep);
+        is_line_end(self.history.char(slot)) && keeps.any(|op| self.is_of_server(op) && self.acts(MarkKind::Keep, op))
     }
 
     /// If the line at an offset has no words, the ends after it that only a server's repair shows, or else those before it.
@@ -151,10 +158,8 @@ impl View<'_> {
             return Vec::new();
         }
         let spare = |offset| {
-            let end = cells_from(self, Some(self.slot_at(offset).1), true).next().filter(|it| is_line_end(it.char))?;
-            let mut keeps = self.marks().live_of_kind(end.marks, end.slot.n, MarkKind::Keep);
-            let is_kept = keeps.any(|op| self.is_of_server(op) && self.acts(MarkKind::Keep, op));
-            is_kept.then_some(end)
+            let end = cells_from(self, Some(self.slot_at(offset).1), true).next();
+            end.filter(|it| self.is_kept_by_server(it.marks, it.slot))
         };
         let mut ends = Vec::from_iter((spaces.end..self.size().chars).take(MOST_ENDS).map_while(spare));
         if ends.is_empty() {
@@ -176,12 +181,9 @@ impl View<'_> {
         let erasures = by_age(self, by_run.into_values());
         let had_line = |&op: &Op| past.includes(op, cut) && showed(&Lens::new(&past, When::After(one(op))), &ends[0]);
         let about = *erasures.last().filter(|op| !had_line(op))?;
-        let covers = ends.iter().map(|end| Effect::Cover(end.slot.into()));
-        let needs = [cut].into_iter().chain(erasures).map(|op| Effect::Op(Link::Needs, op));
-        Some(RacedLine {
-            about,
-            operation: Operation::with([Aside::Pin.effect()].into_iter().chain(covers).chain(needs)),
-        })
+        let mut operation = covering(&ends);
+        operation.effects.extend([cut].into_iter().chain(erasures).map(|op| Effect::Op(Link::Needs, op)));
+        Some(RacedLine { about, operation })
     }
 
     /// What ends the line at an offset, if neither a racing writer nor anyone else has had the two sides together.
@@ -195,7 +197,7 @@ impl View<'_> {
     }
 
     /// Makes a repair at an offset last while some edits stand as they do.
-    fn while_they_stand(
+    pub(super) fn while_they_stand(
         self,
         mut operation: Operation<'static>,
         edits: &[Op],

@@ -39,8 +39,11 @@ impl View<'_> {
             let reach = self.reach_of(racer).into_iter().flat_map(|slots| self.stretches_in(slots, &turned));
             for stretch in reach.take_while(|_| affords(FINDING_STEPS)) {
                 for offset in [stretch.start(), stretch.end()].map(|point| self.offset_of(point).chars) {
-                    if judged.insert(offset) && self.is_near(offset, &turned) && !is_wordless(self, offset) {
-                        _ = affords(SEAM_STEPS).then(|| repairer.mend_words(words_at(self, offset)));
+                    if judged.insert(offset) && self.is_near(offset, &turned) {
+                        repairer.drop_empty_line(offset, Some([step, Op { seq: racer.end - 1, ..first }]));
+                        if !is_wordless(self, offset) && affords(SEAM_STEPS) {
+                            repairer.mend_words(words_at(self, offset));
+                        }
                         // A plain space would show once for each server.
                         let is_plain = |it: &Decision| {
                             !it.operation.text.is_empty()

@@ -42,13 +42,15 @@ pub(super) struct Cell {
     pub shows: Shows,
     /// Hidden slots between this one and the next are left out.
     pub elides: bool,
+    /// Its marks name the same operations for every slot.
+    like_its_neighbours: bool,
 }
 
 impl Cell {
     fn shows_through(&self, lens: &Lens) -> Shows {
-        let (marks, written) = (lens.view().marks(), lens.standing(self.writer) == Standing::InEffect);
+        let marks = lens.view().marks();
         let is_kept = || marks.of_kind(self.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
-        match marks.shows(self.marks, self.slot.n, written, |kind, op| lens.acts(kind, op)) {
+        match lens.shows_slot(self.slot.n, (self.writer, self.marks), self.like_its_neighbours) {
             false => Shows::No,
             true if self.form == Form::Text || is_kept() => Shows::Yes,
             true => Shows::IfNeeded,
@@ -84,7 +86,7 @@ pub(super) struct Strip<'v> {
     /// The cells of the words at its place, with the hidden ones and the blank on each side.
     pub focus: Range<usize>,
     /// Whether the text goes on before it, and after it.
-    goes_on: [bool; 2],
+    pub goes_on: [bool; 2],
 }
 
 /// The offsets of the words on the two sides of a place, and of the blanks around them.
@@ -130,11 +132,12 @@ pub(super) fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) ->
             (_, true) => Shows::Yes,
             (_, false) => Shows::No,
         };
+        let like_its_neighbours = view.marks().are_even(marks);
         (0..slots.len()).map(move |step| {
             count_step();
             let slot = Slot { chain: slots.chain, n: if forward { slots.start + step } else { slots.end - 1 - step } };
             let (writer, char) = (view.history.writer(slot), view.history.char(slot));
-            Cell { slot, writer, marks, char, form, shows, elides: false }
+            Cell { slot, writer, marks, char, form, shows, elides: false, like_its_neighbours }
         })
     })
 }
@@ -176,7 +179,8 @@ impl<'v> Strip<'v> {
     }
 
     /// From one slot to another, with some words on each side, hidden or not. `None` if the second does not soon follow.
-    pub fn around_slots(past: &Past<'v>, first: Slot, last: Slot) -> Option<Self> {
+    /// One that `is_wide` counts only blanks that show now as well.
+    pub fn around_slots(past: &Past<'v>, first: Slot, last: Slot, is_wide: bool) -> Option<Self> {
         let (view, writer) = (past.view, past.view.history.writer(last));
         let run = |op: Op| view.history.chain(op.chain).run;
         let page = Lens::new(past, When::After(Edits::from_elem(writer, 1)));
@@ -191,11 +195,15 @@ impl<'v> Strip<'v> {
                         || (run(cell.writer) == run(writer) && cell.writer.seq > writer.seq)
                 };
                 if cell.form == Form::Text && cell.char.is_whitespace() && counts(&cell) {
-                    blanks += if is_sure() { UNSURE_BLANKS } else { 1 };
+                    let is_sure = (!is_wide || cell.shows == Shows::Yes) && is_sure();
+                    blanks += if is_sure { UNSURE_BLANKS } else { usize::from(!is_wide) };
                 }
                 cells.push(cell);
             }
-            (cells, all.take(AROUND_SLOTS).any(|cell| counts(&cell)))
+            let beyond = all.take(AROUND_SLOTS).find(counts);
+            let furthest = beyond.as_ref().or(cells.last()).map_or(from, |cell| view.point_before(cell.slot));
+            past.note_reading((view.offset_of(furthest).chars, view.offset_of(furthest).chars), 2);
+            (cells, beyond.is_some())
         };
         let mut own = Vec::new();
         cells_from(view, Some(view.point_before(first)), true).take(2 * AROUND_SLOTS).find_map(|cell| {
@@ -275,12 +283,17 @@ impl<'v> Strip<'v> {
     }
 
     pub fn now(&self) -> Vec<Unit> {
-        self.read(|cell| cell.shows, |_| false)
+        self.read(|_, cell| cell.shows, |_| false)
     }
 
     /// Where a move stood otherwise then, other text was there.
     pub fn then(&self, lens: &Lens) -> Vec<Unit> {
-        self.read(|cell| self.shows_then(cell, lens), |marker| lens.differs_on(marker.writer))
+        self.read(|_, cell| self.shows_then(cell, lens), |marker| lens.differs_on(marker.writer))
+    }
+
+    /// With each cell shown as given, and other text at the markers that `part` it.
+    pub fn as_shown(&self, shows: &[Shows], parts: impl Fn(&Cell) -> bool) -> Vec<Unit> {
+        self.read(|index, _| shows[index], parts)
     }
 
     pub fn shows_then(&self, cell: &Cell, lens: &Lens) -> Shows {
@@ -288,14 +301,14 @@ impl<'v> Strip<'v> {
     }
 
     /// The units in order, but for those that may go on in what the strip leaves out.
-    fn read(&self, shows: impl Fn(&Cell) -> Shows, parts: impl Fn(&Cell) -> bool) -> Vec<Unit> {
+    fn read(&self, shows: impl Fn(usize, &Cell) -> Shows, parts: impl Fn(&Cell) -> bool) -> Vec<Unit> {
         const CUT: usize = usize::MAX;
         const BREAK: usize = usize::MAX - 1;
         let (mut shown, mut ready, mut after_elision) = (Vec::<usize>::new(), None, false);
         // Whether a word could go on beyond the strip. Past a blank it is taken not to, although that is hidden.
         let (mut cut_before, mut cut_after) = (self.goes_on[0], false);
         for (index, cell) in self.cells.iter().enumerate() {
-            let how = if cell.form == Form::Marker { Shows::No } else { shows(cell) };
+            let how = if cell.form == Form::Marker { Shows::No } else { shows(index, cell) };
             shown.extend((cell.form == Form::Marker && parts(cell)).then_some(BREAK));
             shown.extend(((cut_before || after_elision) && how == Shows::Yes).then_some(CUT));
             match how {

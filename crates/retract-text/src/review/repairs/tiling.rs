@@ -114,6 +114,17 @@ pub(super) fn repair<'a>(
         let is_due = |word: &&Unit| !repairer.is_turned(own) || (is_change(word) && !tiling.is_ousted(word));
         home.filter(is_due).into_iter().for_each(|word| tiling.choose(word));
     }
+    // So does one that an undo brings back, or the text would depend on the order of the reviews.
+    for index in (0..strip.cells.len()).filter(|&index| repairer.is_lifted_letter(strip, index)) {
+        tiling.last_home(index, |_| false).into_iter().for_each(|word| tiling.choose(word));
+    }
+    // A hyphen that someone typed between two words stays, also if it has lost one of them.
+    for index in (0..strip.cells.len()).filter(|&index| repairer.is_others(strip, index)) {
+        let (cell, owner) = (&strip.cells[index], &mut tiling.owners[index]);
+        if *owner == Owner::Loose && cell.char == '-' && !repairer.is_turned(cell) {
+            *owner = Owner::Fixed;
+        }
+    }
     tiling.finish(formed)
 }
 

@@ -50,9 +50,9 @@ pub(super) type Visit<'a> = &'a mut dyn FnMut(&Survey, &Traced, Option<Passage>)
 
 impl Traced {
     /// With no cells yet.
-    pub fn of(Group { parts, edits }: Group) -> Self {
+    pub fn of(Group { parts, edits, start }: Group) -> Self {
         let chains = || edits.chunk_by(|a, b| a.chain == b.chain);
-        let first = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[0].start }).collect();
+        let first = chains().map(|ops| start.unwrap_or(Op { chain: ops[0].chain, seq: ops[0].start })).collect();
         let last = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[ops.len() - 1].end - 1 }).collect();
         Self { window: 0, parts, edits, first, last, core: 0..0, reach: 0..0, margin: 0..0, rivals: Vec::new() }
     }
@@ -78,6 +78,10 @@ impl Sides {
             .get(self.spared.partition_point(|cells| cells.end <= cell))
             .is_some_and(|cells| cells.contains(&cell))
     }
+}
+
+fn is_stop(c: char) -> bool {
+    matches!(c, '.' | '!' | '?')
 }
 
 /// The sentences that a passage's edits changed, as they stood before.
@@ -136,7 +140,7 @@ impl<'v> Survey<'v> {
             .ok_or(Error::TooLarge(TOO_LARGE))
     }
 
-    fn empty(scene: Scene<'v>) -> Self {
+    pub fn empty(scene: Scene<'v>) -> Self {
         let (windows, passages, unplaced, rehearsal, unread) = Default::default();
         Self { scene, windows, passages, unplaced, rehearsal, unread }
     }
@@ -287,13 +291,15 @@ impl<'v> Survey<'v> {
         let (own, mut spared) = (LazyCell::new(|| own_sentences(&base, &passage.core)), Vec::<Cells>::new());
         // A sentence is theirs also if the run has since changed words in it, and if a correction holds those. So is what
         // is left of one that they once finished.
-        let is_stop = |&cell: &usize| matches!(window.cells[cell].char, '.' | '!' | '?') && is_theirs(cell);
-        let lost_stops = cells.clone().filter(|&cell| !with.has(cell) && !without.has(cell)).filter(is_stop);
+        let is_their_stop = |&cell: &usize| is_stop(window.cells[cell].char) && is_theirs(cell);
+        let lost_stops = cells.clone().filter(|&cell| !with.has(cell) && !without.has(cell)).filter(is_their_stop);
         let finished = lost_stops.map(|cell| window.cells[cell].writer).filter(|&op| self.is_rival(passage, op));
         let finished = finished.take(MOST_LOST_STOPS).map(|op| scene.lens(When::After(Edits::from_elem(op, 1))));
         let earlier = Vec::from_iter(finished.map(|lens| window.read(cells, &lens)));
         for text in [&with, &without].into_iter().chain(&earlier) {
             let cell = |at: usize| text.cells[at] as usize;
+            let was_whole =
+                |sentence: &Range<usize>| self.is_rest_of_sentence(passage, (text, sentence), cells, &is_theirs);
             let is_their_blank = |&at: &usize| text.chars[at].is_whitespace() && is_theirs(cell(at));
             // It is still theirs if someone has put a word in small letters at its start.
             let mut capitals = Reading { chars: text.chars.clone(), cells: text.cells.clone() };
@@ -329,7 +335,7 @@ impl<'v> Survey<'v> {
                 !sentence.is_empty()
                     && (is_theirs(cell(sentence.end - 1)) || window.cells[cell(sentence.end - 1)].soft)
                     && !is_stranded(sentence)
-                    && window.is_whole(&capitals, sentence, |at| is_theirs(at) || is_later(at))
+                    && (window.is_whole(&capitals, sentence, |at| is_theirs(at) || is_later(at)) || was_whole(sentence))
                     && !own.as_ref().is_some_and(|own| restates((&base, own), (text, sentence)))
             };
             // It runs on from other words where the stop before it has gone.
@@ -342,14 +348,38 @@ impl<'v> Survey<'v> {
             };
             let sentences = text.sentences().chain(capitals.sentences()).flat_map(with_tails);
             for Range { start, end } in sentences.chain(text.lines()).filter(is_spared) {
-                let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
-                let end = (end..text.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
+                // Words that have come between it and its blanks since are no part of it.
+                let is_next = |at: usize| {
+                    (cell(at - 1) + 1..cell(at)).all(|it| window.cells[it].soft || !(with.has(it) || without.has(it)))
+                };
+                let end = (start + 1..end).rev().take_while(is_their_blank).last().unwrap_or(end);
+                let before = (0..start).rev().take_while(|at| is_their_blank(at) && is_next(at + 1));
+                let after = (end..text.chars.len()).take_while(|at| is_their_blank(at) && is_next(*at));
+                let (start, end) = (before.last().unwrap_or(start), after.last().map_or(end, |at| at + 1));
                 spared.push(text.cells_of(&(start..end)));
             }
         }
         spared.sort_unstable_by_key(|cells| cells.start);
         spared.dedup_by(|next, last| (next.start < last.end).then(|| last.end = last.end.max(next.end)).is_some());
         Sides { base, with, without, spared }
+    }
+
+    /// Whether some characters are all that cuts have left of a whole sentence of someone else's, up to its stop.
+    fn is_rest_of_sentence(
+        &self,
+        passage: &Traced,
+        (text, rest): (&Reading, &Range<usize>),
+        cells: &Cells,
+        is_theirs: &dyn Fn(usize) -> bool,
+    ) -> bool {
+        let (window, own) = (self.window(passage), text.cells_of(rest));
+        let stop = &window.cells[own.end - 1];
+        is_stop(stop.char) && text.cells[rest.clone()].iter().all(|&cell| is_theirs(cell as usize)) && {
+            let then = window.read(cells, &self.scene.lens(When::After(Edits::from_elem(stop.writer, 1))));
+            let is_it =
+                |whole: &Range<usize>| then.cells_of(whole).start <= own.start && then.cells_of(whole).end == own.end;
+            then.sentences().find(is_it).is_some_and(|whole| window.is_whole(&then, &whole, is_theirs))
+        }
     }
 
     /// Finds how far others' corrections reach, and who made them.

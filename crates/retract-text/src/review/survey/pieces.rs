@@ -10,7 +10,7 @@ use crate::local::{Op, Slot, Slots};
 use crate::review::lens::When;
 use crate::review::passages::Group;
 use crate::review::scene::{Scene, Touched, Zone};
-use crate::review::window::{Cell, MOST_CELLS, Window};
+use crate::review::window::{MOST_CELLS, Window};
 use crate::{Passage, Size};
 
 /// A zone of up to this many characters is read whole.
@@ -61,8 +61,8 @@ impl Scene<'_> {
     /// Takes off what a zone has before a touched stretch. Each of the two reaches the other's passages, or its line's end.
     fn split_off(&self, rest: &mut Zone, part: usize) -> Zone {
         let (last, first) = (&self.touched[part - 1], &self.touched[part]);
-        let end = self.line_edge(last.end(), true).min(first.at.chars);
-        let start = self.line_edge(first.at.chars, false).max(last.end());
+        let end = self.view.line_edge(last.end(), true).min(first.at.chars);
+        let start = self.view.line_edge(first.at.chars, false).max(last.end());
         let before = (end == first.at.chars).then(|| first.stretch.slots.first());
         let after = (start == last.end()).then(|| last.stretch.slots.last());
         let piece =
@@ -92,8 +92,7 @@ impl Survey<'_> {
             for (side, lens) in sides.iter_mut().zip(&lenses) {
                 side.extend(window.read(&window.all(), lens).chars);
             }
-            let alike = |a: &Cell, b: &Cell| a.like_its_neighbours && (a.writer, a.marks) == (b.writer, b.marks);
-            for cell in window.cells.chunk_by(alike).map(|row| &row[0]).filter(|cell| !cell.soft) {
+            for cell in window.unlike(&window.all()).filter(|cell| !cell.soft) {
                 let mattered = lenses.iter().any(|lens| lens.shows(cell));
                 let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| mattered);
                 rivals.extend(

@@ -1,0 +1,39 @@
+# Finding the races in the browser tests
+
+CI runs once, and a browser test had failed it twice in a row, a different one each time. Repeating the suite finds such a race once in ten runs, at eight minutes a run, and leaves no trace of why.
+
+## What found them
+
+A scratch copy of the suite gave each page a script that logs its calls, messages, clicks and notices, and wrote that log out at a failure. It also widened the races, on a machine with a load of 150 to 350:
+
+| Widened by | Failures in a whole run | Cause |
+| --- | --- | --- |
+| Answers up to 400 ms late, frames up to 150 ms | 1 | A button moved between Playwright's look and its press |
+| Each second one peer paused for up to 700 ms | 0 | |
+| Answers up to 1 s late, frames up to 300 ms | 4 | A sweep refused a second preview while the first was on its way. Twice the tests' slow line was too thin. 520 edits in a row took over 30 s |
+| Answers up to 600 ms late, and paused peers | 2 | [Keys built on an unsaved run](bugs/editor-keys-built-on-an-unsaved-run.md). The 520 edits again |
+| Answers up to 250 ms late, and pauses up to 900 ms | 3 | A test added its query to an address that had one. A revert that waited on its peer left it at a short stall. The 520 edits |
+
+The 520 edits each wait for the one before, so that failure is only the sum of the delays. The two failures of CI were faults of the editor:
+[late effects](bugs/editor-late-effects-and-focus.md) and [a write in doubt](bugs/editor-offline-write-in-doubt.md). Both first guesses at their causes were wrong, and the page's log settled the second at once.
+
+## Changes to the tests' helpers
+
+**A press on a button that writes.** The editor refuses a click on one that has just moved, and Playwright presses some frames after it has looked. Several tests had been given waits for this, one by one. The options:
+
+- Click again after a refusal. That is a retry, and would hide a guard that refuses too much.
+- Wait until the page has no call under way. Some tests stream or hold calls, and a list can be due without one.
+- Hold the page's answers during the press. The editor would take its peer for silent.
+- **Chosen:** hover with the real pointer, then look and press in one task of the page (`pressing.ts`). The guard judges those events as it does a pointer's.
+  They are not the browser's own, so the tests of the guard itself use `page.mouse` or Playwright's click.
+
+**Scripted authors** wait 2 s for a silent peer, where the editor's client waits 200 ms. A test that names a peer means that one.
+
+**The slow line** slept after each packet, so late timers made it thinner than its setting. It now counts from when it read the bytes.
+
+## What is left
+
+- An unchanged run, at a load of 400, showed the home page's old list under a new search while no peer answered. The failure on screen was that of the search before. `useLoaded` now hides such a list.
+- When the whole machine stands still for over 2.5 s, a tab rightly hangs up, and "a typist is never without a socket" fails. That was seen at a load of 450, in separate clusters at the same second, and not with their folders in memory.
+- If a peer stalls in the first 200 ms of a revert, the tab asks another, and says truly that the outcome is not known. Two tests of refusals expect "Nothing was changed".
+- With the browser's processor slowed threefold at that load, three long tests ran out of their two minutes. That run was not finished.
