@@ -12,6 +12,8 @@ use crate::review::without;
 use crate::{Document, Error, Key, RunId, Selection, Signature, Version, Written};
 
 const ATTRIBUTES: &str = "restore/";
+/// The edit rules of the first release that had restores. A revert under earlier ones passed over those that it saw.
+const RULES_WITH_RESTORES: u32 = 5;
 
 /// Makes the text at `base` that of `version`.
 #[derive(Clone, Debug)]
@@ -132,8 +134,7 @@ impl Document {
             let holders = self.view().holding(history.find_target(&Target::whole(run))?);
             let revert = holders.map(|op| history.run_of(op.chain).id).find(|&it| !self.is_restore(it))?;
             let mut asked = self.writes_of(name).into_iter().map(|write| write.run);
-            // A revert by an earlier release knows nothing of restores.
-            let is_blind = !history.run(history.find_run(revert).ok()?).opening.has_present_rules();
+            let is_blind = history.run(history.find_run(revert).ok()?).opening.rules < RULES_WITH_RESTORES;
             let is_toggle_of = |step: RunId, other: RunId| {
                 let [own, by] = [step, other].map(|it| self.signature(it));
                 self.undone_by_undo(other).is_some()

@@ -1,4 +1,4 @@
-//! A restore that leaves some runs.
+//! A restore that leaves some runs, and one that a revert leaves.
 
 use super::replica::{created, fresh};
 use crate::{Document, Restore, RunId, Selection, Signature, UnderWay, Version};
@@ -46,4 +46,20 @@ fn a_run_that_is_left_stays_as_it_was_with_what_had_been_taken_back_of_it() {
     assert!(document.is_adjusted(&restore));
     document.bring_back(restore.run);
     assert_eq!(document.text(), "Pay in 60 days. The Customer may not");
+}
+
+#[test]
+fn a_restore_that_a_revert_saw_and_left_stands_under_the_rules_of_every_release_with_restores() {
+    let mut document = created("The fee is 100.");
+    let (version, [ada, bob]) = (document.version(), ["ada", "bob"].map(|author| document.start(author)));
+    document.splice(bob, 11, 3, "900");
+    document.restore(&Restore { run: Some(ada), ..restoring(&document, &version, &[]) }, &fresh("ada"), None).unwrap();
+    let revert = document.revert(&Selection::Author(vec![ada]), &fresh("reviewer"), None).unwrap().id.run;
+    for rules in 3..20 {
+        let mut server = document.clone();
+        let run = server.history.find_run(revert).unwrap();
+        server.history.runs[run as usize].opening.rules = rules;
+        server.cancel_late_copy();
+        assert_eq!(server.text(), if rules < 5 { "The fee is 900." } else { "The fee is 100." }, "rules {rules}");
+    }
 }
