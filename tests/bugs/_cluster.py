@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 from _network import HOST, dialling_end, far, relay
-from _peers import KEY, KIDS, NET, TMP, R, call, run, token, wait_for
+from _peers import KEY, KIDS, LAST, NET, TMP, R, call, run, token, wait_for
 
 ALL, CUT, FOUNDED, HELD = [], set(), set(), set()
 MIXES_RELEASES = re.search(r"(?m)^# needs: .*\blast\b", Path(sys.argv[0]).read_text(encoding="utf-8"))
@@ -29,6 +29,10 @@ def credential(author, file, key=KEY, binary=R):
     return run("laptop", "--key", key, "--author", author, file, binary=binary).stdout.strip()
 
 
+def level_of(binary):
+    return int(re.search(r"format level (\d+)", run("--version", binary=binary).stdout)[1])
+
+
 def found(folder, key=KEY, binary=R):
     """Founds a cluster in the first server's folder that is started with this key. An old folder refuses that.
 
@@ -38,7 +42,7 @@ def found(folder, key=KEY, binary=R):
         FOUNDED.add(key)
         run("found", "--dir", folder, binary=binary)
         HELD.update([folder] if MIXES_RELEASES and binary == R else [])
-    return ["--max-level", "1"] if folder in HELD else []
+    return ["--max-level", str(level_of(LAST))] if folder in HELD else []
 
 
 class Peer(dict):

@@ -19,11 +19,12 @@ import pytest
 
 LIMIT_S = 600
 GIB_FOR_A_LARGE_SCRIPT = 12
+LAST_BINARIES = [it for it in os.environ.get("RETRACT_LAST", "").split(os.pathsep) if it]
 # Each need, and why this machine cannot meet it, if so.
 NEEDS = {
     **dict.fromkeys(["build", "faults", "memory", "quiet", "release", "speed", "time"]),
     "cc": not shutil.which("cc") and "there is no C compiler",
-    "last": not os.environ.get("RETRACT_LAST") and "RETRACT_LAST names no binary of the last release",
+    "last": not LAST_BINARIES and "RETRACT_LAST names no binary of an earlier release",
     "openssl": not shutil.which("openssl") and "there is no openssl",
     "scalpel": not importlib.util.find_spec("docx_scalpel") and "docx-scalpel is not installed",
     "sockets": resource.getrlimit(resource.RLIMIT_NOFILE)[1] <= 17_000 and "`ulimit -Hn` must be over 17,000",
@@ -58,27 +59,30 @@ def pytest_collection_modifyitems(items: list["Script"]) -> None:
 class ScriptFile(pytest.File):
     def collect(self) -> Iterator["Script"]:
         source = self.path.read_text(encoding="utf-8")
-        script = Script.from_parent(self, name="script")
-        script.needs = {need for line in re.findall(r"(?m)^# needs: (.+)$", source) for need in line.split(", ")}
-        for need in script.needs or ["quick"]:
-            script.add_marker(need)
-            if lack := NEEDS.get(need):
-                script.add_marker(pytest.mark.skip(reason=lack))
-        if bug := re.search(r"(?m)^# open: (.+)$", source):
-            reason = f"{bug[1]} is open. Once it is fixed, remove the script's `# open` line."
-            script.add_marker(pytest.mark.xfail(reason=reason, raises=Fault, strict=True))
-        yield script
+        needs = {need for line in re.findall(r"(?m)^# needs: (.+)$", source) for need in line.split(", ")}
+        for last in LAST_BINARIES if "last" in needs and LAST_BINARIES else [""]:
+            script = Script.from_parent(self, name=f"script[{last}]" if last else "script")
+            script.needs, script.last = needs, last
+            for need in needs or ["quick"]:
+                script.add_marker(need)
+                if lack := NEEDS.get(need):
+                    script.add_marker(pytest.mark.skip(reason=lack))
+            if bug := re.search(r"(?m)^# open: (.+)$", source):
+                reason = f"{bug[1]} is open. Once it is fixed, remove the script's `# open` line."
+                script.add_marker(pytest.mark.xfail(reason=reason, raises=Fault, strict=True))
+            yield script
 
 
 class Script(pytest.Item):
     needs: set[str]
+    last: str
 
     def runtest(self) -> None:
         binary = os.environ.get("RETRACT_QUICK") if not self.needs else None
         with contextlib.ExitStack() as held:
             for need in sorted(self.needs & AT_ONCE.keys()):
                 held.enter_context(turn(self.config.cache.mkdir(need), AT_ONCE[need]))
-            code, output = play(self.path, {"RETRACT": binary} if binary else {})
+            code, output = play(self.path, {"RETRACT_LAST": self.last} | ({"RETRACT": binary} if binary else {}))
         self.add_report_section("call", "stdout", "\n".join(line[:400] for line in output.splitlines()[-40:]))
         if code == 1 and "Traceback (most recent call last)" not in output:
             raise Fault("the fault shows")

@@ -1,11 +1,11 @@
-"""The last release starts on a folder of a later format level, and erases saved edits, restrictions and all revocations."""
+"""An earlier release starts on a folder of a later format level, and erases saved edits, restrictions and all revocations."""
 
 # needs: last
 
 import time
 
-from _cluster import ADA, ADMIN, edit, ready, safe, server, start, status, terminate, text_or_error
-from _peers import LAST, call, end, need, new, ok, token, until
+from _cluster import ADA, ADMIN, edit, level_of, ready, safe, server, start, status, terminate, text_or_error
+from _peers import LAST, R, call, end, need, new, ok, token, until
 
 EVE, MAL = token("eve"), token("mal")
 P = [server(i) for i in (1, 2, 3)]
@@ -18,7 +18,7 @@ terminate(*P)
 start(P, P)
 ready(*P)
 safe(P[0], 3)
-need(until(lambda: all(status(p).get("level") == 2 for p in P), 30), "the level does not rise")
+need(until(lambda: all(status(p).get("level") == level_of(R) for p in P), 30), "the level does not rise")
 need(
     edit(P[0], ADA, D, "30", "45")[0] == 200 and call(P[0], ADA, D + "/share", {"authors": ["ada"]})[0] == 200,
     "not saved",

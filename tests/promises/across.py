@@ -1,4 +1,4 @@
-"""A story of matters.py's kind for the queue, search, activity, copies and the trash. They need format level 2."""
+"""A story of matters.py's kind for the queue, search, activity, copies and the trash. They need format level 3."""
 
 import time
 from typing import TYPE_CHECKING, Any

@@ -38,7 +38,7 @@ def keeper(world: World, author: str) -> None:
 
     while c.playing():
         time.sleep(0.2)
-        if world.level.value < 2:
+        if world.upgrading.value:
             continue
         eve, word, how = Client(world, f"eve{c.name()}"), world.word(), c.dice.choice(list(PROMISES))
         if not (made := write(c, "/matters", {"name": word, "members": {eve.author: "edit"}})):

@@ -61,7 +61,7 @@ class Matter:
     def __init__(self, me: Client, other: Client) -> None:
         self.me, self.other, self.w, self.dice = me, other, me.w, me.dice
         self.agent = Client(self.w, f"agent{me.name()}", "agent")
-        self.mixed = self.w.level.value < 2
+        self.mixed = bool(self.w.upgrading.value)
         self.doc: str | None
         self.seen: list[str]
         self.sent: list[tuple[Client, str, Json, str, str | None]]
@@ -719,7 +719,7 @@ def teller(world: World, author: str, number: int) -> None:
     me, other = Client(world, author), Client(world, author + "colleague")
     while me.playing():
         story, m = STORIES[(number := number + 1) % len(STORIES)], Matter(me, other)
-        if story is across.finding and world.level.value < 2:
+        if story is across.finding and world.upgrading.value:
             continue
         try:
             story(m)

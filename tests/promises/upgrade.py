@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from cluster import MACHINES
+from cluster import MACHINES, level_of
 from drill import TEXT, Drill, url
 from faults import Faults
 from wire import now
@@ -46,7 +46,7 @@ def roll(f: Faults, rough: bool) -> None:
             f.safe(60)
         seen = status()
         got = [seen.get("level"), {p.get("cores") or 1 for p in seen.get("peers", [])} == {1}]
-        claim(f.w, "G2 Z5", f"the level and one core each, after {machine}", got, [1, True])
+        claim(f.w, "G2 Z5", f"the level and one core each, after {machine}", got, [level_of(old), True])
 
     time.sleep(10)
     for m in f.c.members:
@@ -66,10 +66,10 @@ def roll(f: Faults, rough: bool) -> None:
     def risen() -> bool:
         seen = status()
         servers = [p for p in seen.get("peers", []) if not p["laptop"]]
-        return seen.get("level") == 2 and all(p["cores"] == f.c.cores[p["machine"]] for p in servers)
+        return seen.get("level") == level_of(f.c.binary) and all(p["cores"] == f.c.cores[p["machine"]] for p in servers)
 
     claim(f.w, "G2 Z5", "the level rises and the lanes open", f.wait("level", risen, 60), True)
-    f.w.level.value = 2
+    f.w.upgrading.value = False
     for kind in ["old", "power_all", "empty"] * rough:
         f.play(kind)
     time.sleep(10)
@@ -122,10 +122,10 @@ def outdated_laptop(d: Drill) -> None:
             for m in ("m1", "m2"):
                 with d.f.down([m], "restart", signal.SIGTERM):
                     del d.c.programs[m]
-            risen = d.soon(lambda: d.status().get("level") == 2, patience=6)
+            risen = d.soon(lambda: d.status().get("level") != level_of(old), patience=6)
             d.claim("G2", "the level rises with an old server down", risen, False)
             del d.c.programs["m3"]
-        d.comes("G2", "the level with only a laptop old", lambda: d.status().get("level"), 2)
+        d.comes("G2", "the level with only a laptop old", lambda: d.status().get("level"), level_of(d.c.binary))
         d.comes("G4", "its health", lambda: d.health("lap"), "outdated", 30)
         d.claim("G4", "an edit there", d.edit("lap", doc, "30", "45", ada, wait_ms=500).get("saved"), False)
         with d.f.down(["lap"], "restart", signal.SIGTERM):

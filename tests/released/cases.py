@@ -182,6 +182,23 @@ def sent_signs(cluster: Cluster) -> Json:
     return {"doc": doc.id, "text": text, "reply": reply, "twice": twice}
 
 
+def clause_in_another_list(cluster: Cluster) -> Json:
+    """A Word clause that was moved out of a schedule, and counts in the list that it came into."""
+    text = "List2 Scope.\nList2 Fees.\nSCHEDULE 1\nList3 Help.\nList3 Staff.\n"
+    docx = Doc(cluster, "Source", {"text": text}).call("/exports", {})["docx"]
+    level = '<w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="decimal"/><w:lvlText w:val="%1."/></w:lvl>'
+    start, first = '</w:pPr><w:r><w:rPr></w:rPr><w:t xml:space="preserve">', '<w:num w:numId="1">'
+    for n in (2, 3):
+        docx = altered(docx, f"{start}List{n} ", f'<w:numPr><w:ilvl w:val="0"/><w:numId w:val="{n}"/></w:numPr>{start}')
+        docx = altered(docx, first, f'<w:abstractNum w:abstractNumId="{n}">{level}</w:abstractNum>{first}')
+        listed = f'<w:num w:numId="{n}"><w:abstractNumId w:val="{n}"/></w:num>'
+        docx = altered(docx, "</w:numbering>", listed + "</w:numbering>")
+    doc = Doc(cluster, "Lists", {"docx": docx})
+    move = {"move": {"clause": "Help"}, "before": {"clause": "Fees"}}
+    doc.call("/edits", {"edits": [move], "base": doc.versions[0]}, "ada")
+    return {"doc": doc.id, "numbered": doc.call("?view=numbered")["text"]}
+
+
 CASES: dict[str, list[Callable[[Cluster], Json]]] = {
     "ab9a881": [
         changed_values,
@@ -193,6 +210,7 @@ CASES: dict[str, list[Callable[[Cluster], Json]]] = {
     ],
     "ff5ea87e": [reviewer_taken_back, two_peers_on_each_machine],
     "e710879b": [accepted_after_ctrl_z, complete_sparing_sweep, sent_signs],
+    "f89a2b2c": [clause_in_another_list],
 }
 
 

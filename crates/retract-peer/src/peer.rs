@@ -184,8 +184,8 @@ fn log_start(node: &Node, documents: usize, cores: usize) {
     tracing::info!(%id, name, machine, office, address, url, documents, cores, release, format_level = node.level().0, "started");
     if node.cluster().is_none() {
         tracing::info!("joining through --join; a new cluster needs `retract found` on one server's folder first");
-    } else if cores > 1 && node.level() < Level::SECOND {
-        tracing::info!("using one core until the cluster's format level has risen to {}", Level::SECOND);
+    } else if cores > 1 && node.level() < Level::THIRD {
+        tracing::info!("using one core until the cluster's format level has risen to {}", Level::THIRD);
     }
     let available = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_LANES);
     if cores == 1 && available > 1 && node.profile().owner.is_none() {
@@ -198,7 +198,7 @@ async fn open_lanes(process: &Arc<Process>, threads: &mut Vec<Thread>) {
     let (lanes, first) = (&process.lanes, &process.lanes.first().shell);
     loop {
         let wanted = |node: &Node| {
-            let may_open = node.is_ready() && node.cluster_level() >= Level::SECOND && node.profile().owner.is_none();
+            let may_open = node.is_ready() && node.cluster_level() >= Level::THIRD && node.profile().owner.is_none();
             let new = (0..lanes.cores).filter(|_| !node.is_leaving());
             BTreeSet::from_iter(may_open.then(|| new.chain(node.listed_lanes())).into_iter().flatten())
         };

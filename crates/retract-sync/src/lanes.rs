@@ -123,7 +123,7 @@ impl Node {
         let is_missing = |lane| self.lanes_at_work().all(|other| other != lane);
         self.profile().lane() == 0
             && self.own_entry().state == MemberState::Active
-            && self.cluster_level() >= Level::SECOND
+            && self.cluster_level() >= Level::THIRD
             && (1..self.gossip.cores.unwrap_or(1)).any(is_missing)
     }
 

@@ -17,10 +17,12 @@ pub struct Level(pub u8);
 
 impl Level {
     pub const FIRST: Self = Self(1);
-    /// Write what release 0.6.0 would misread only once [`Node::level`] has reached this.
+    /// What release 492499d6 would misread is written only once [`Node::level`] has reached this.
     pub const SECOND: Self = Self(2);
+    /// Likewise for release f89a2b2c.
+    pub const THIRD: Self = Self(3);
     /// The highest that this release knows. `docs/upgrading.md` says what each holds, and how to add one.
-    pub const NEWEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self::THIRD;
 }
 
 impl fmt::Display for Level {

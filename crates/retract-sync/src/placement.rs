@@ -63,7 +63,7 @@ pub struct Ring {
     seats: Vec<Seat>,
     points: Points,
     several_offices: bool,
-    /// Below [`Level::SECOND`], each server counts as one.
+    /// Below [`Level::THIRD`], each server counts as one.
     machines: usize,
     /// Up to this many machines, all servers are linked. It moves no document.
     ask_all: usize,
@@ -156,7 +156,7 @@ impl Ring {
         let several_offices = seats.windows(2).any(|pair| pair[0].office != pair[1].office);
         let machines = BTreeSet::from_iter(seats.iter().map(|seat| seat.machine)).len();
         // With one server on each machine, both levels give the same ring, and so the same epoch.
-        let has_lanes = level >= Level::SECOND && machines < seats.len();
+        let has_lanes = level >= Level::THIRD && machines < seats.len();
         if has_lanes {
             seats.sort_by_key(|seat| (seat.place(), seat.lane));
         }

@@ -164,7 +164,7 @@ impl Node {
     /// Has each document in memory do its chores, and evicts.
     pub(crate) fn review_memory(&mut self) {
         // A laptop must keep no bytes of a document that it has had to give up, and a pack does for a while.
-        let may_pack = self.level() >= Level::SECOND && !self.own_entry().is_laptop();
+        let may_pack = self.level() >= Level::THIRD && !self.own_entry().is_laptop();
         if may_pack && !std::mem::replace(&mut self.agenda.residency.has_allowed_packs, true) {
             self.actions.push_back(Action::Disk(Request::AllowPacks { least: self.tuning.pack_documents }));
         }

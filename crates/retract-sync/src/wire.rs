@@ -103,7 +103,7 @@ pub(crate) enum Message<'a> {
     Unmet(Unmet),
     /// Comes before each `AskRoster` and `AskRevocations` of a server that has a register: the parts of its digest.
     RegisterParts(Vec<u64>),
-    /// From level 2 on, a `Survey` for a list.
+    /// From level 3 on, a `Survey` for a list.
     List {
         id: u64,
         wanted: Box<Wanted>,

@@ -43,7 +43,7 @@ impl Document {
         Self { is_importing: true, ..Self::default() }
     }
 
-    /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 cannot read those.
+    /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 would misread those.
     pub fn allow_relisting(&mut self, is_allowed: bool) {
         self.may_relist = is_allowed;
     }
@@ -51,8 +51,8 @@ impl Document {
     /// Whether a run's moves do that, or else those of a new one.
     pub fn relists(&self, run: Option<crate::RunId>) -> bool {
         match run.and_then(|run| self.history.find_run(run).ok()) {
-            Some(run) => self.history.run(run).opening.relists,
-            None => self.may_relist && self.history.attachment().is_some(),
+            Some(run) => self.history.run(run).opening.relists(),
+            None => self.may_relist,
         }
     }
 

@@ -120,8 +120,8 @@ impl Document {
             return Err(Error::Malformed("no other replica would take this change"));
         }
         let history = &self.history;
-        let relists = role != Role::Attributes && self.relists(None);
-        let opening = Box::new(Opening { relists, ..Opening::new(role, signature).with_import(self.is_importing) });
+        let keeps_lists = role != Role::Attributes && history.attachment().is_some() && !self.may_relist;
+        let opening = Box::new(Opening::new(role, signature).with_import(self.is_importing).keeping_lists(keeps_lists));
         let is_old = !role.edits_text() && parents != history.graph.heads;
         // They only tell the forks of a run apart.
         let cuts = if is_old && history.chains.len() > history.runs.len() {

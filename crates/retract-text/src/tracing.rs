@@ -286,7 +286,7 @@ impl View<'_> {
         for one in self.applied_moves() {
             let (at, len) = self.ends_of(&one).0;
             traced.moved.push(shifted(at.chars)..shifted((at + len).chars));
-            if history.run(history.chain(one.op.chain).run).opening.relists {
+            if history.run(history.chain(one.op.chain).run).opening.relists() {
                 traced.relisting.extend(traced.moved.last().cloned());
             }
         }

@@ -22,7 +22,7 @@ pub async fn name(handle: Handle, Body(request): Body<NameSender>) -> Result<Rep
     rights::require_person(&handle.caller, "name a file's sender")?;
     let key = handle.caller.key(key.as_deref(), &("sender", &from))?;
     let prepare = async {
-        if handle.with(|node, _| Ok(node.level() < Level::SECOND)).await? {
+        if handle.with(|node, _| Ok(node.level() < Level::THIRD)).await? {
             return Err(Failure::new(Code::Conflict, "a sender can be named later only once every server is upgraded"));
         }
         let version = handle.read(|document| first_file(document)).await?.to_string();

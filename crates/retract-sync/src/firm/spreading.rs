@@ -18,8 +18,8 @@ const ANSWER_SLICES: usize = 4;
 impl Node {
     /// Matters, the trash and sign-in need a level that no server can misread.
     pub fn check_has_register(&self) -> Result<(), Error> {
-        let why = "matters, the trash and sign-in need format level 2; finish upgrading the servers";
-        if self.level() < Level::SECOND { Err(Error::Refused(why)) } else { Ok(()) }
+        let why = "matters, the trash and sign-in need format level 3; finish upgrading the servers";
+        if self.level() < Level::THIRD { Err(Error::Refused(why)) } else { Ok(()) }
     }
 
     /// Adds an entry, whose facts replace all that stand here on their subjects. [`EntryId::receipt`] tells who has stored it.
@@ -91,7 +91,7 @@ impl Node {
 
     /// What a linked laptop is to have.
     fn told(&mut self, laptop: PeerId) -> Option<&Told> {
-        let (is_due, register) = (self.cluster_level() >= Level::SECOND, &self.roster.register);
+        let (is_due, register) = (self.cluster_level() >= Level::THIRD, &self.roster.register);
         let link = self.links.open.get_mut(&laptop).filter(|_| is_due)?;
         let Credential::Laptop { owner, .. } = &link.credential else { return None };
         Some(link.told.get_or_insert_with(|| register.excerpt_for(&register.owner_of(laptop, owner))))
@@ -110,7 +110,7 @@ impl Node {
             _ => false,
         };
         let own = under("name:").chain(under("author:")).filter(names_owner).chain(revoked.get(id)).cloned();
-        (self.cluster_level() >= Level::SECOND)
+        (self.cluster_level() >= Level::THIRD)
             .then(|| own.chain([self.register().excerpt_without_roles().line]).collect())
     }
 

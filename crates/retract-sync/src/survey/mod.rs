@@ -228,7 +228,7 @@ impl Node {
 
     fn survey_message(&self, id: u64, question: Question) -> Message<'static> {
         match question {
-            Question::List(mut wanted) if self.cluster_level() >= Level::SECOND => {
+            Question::List(mut wanted) if self.cluster_level() >= Level::THIRD => {
                 Message::List { id, scope: std::mem::take(&mut wanted.filter.scope), wanted: wanted.into() }
             }
             question => Message::Survey { id, question },

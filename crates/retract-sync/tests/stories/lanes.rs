@@ -75,7 +75,7 @@ fn the_fellows_of_a_lane_that_is_down_share_its_documents() {
 
 #[test]
 fn the_second_level_moves_nothing_where_each_machine_has_one_server() {
-    assert_eq!(homes(&[1; 20], Level::FIRST, |_, _| {}), usual_homes(&[1; 20]));
+    assert_eq!(homes(&[1; 20], Level::SECOND, |_, _| {}), usual_homes(&[1; 20]));
 }
 
 /// `b2` is the third lane of the machine `b`.
@@ -99,7 +99,7 @@ fn documents_take_their_lanes_when_the_level_rises() {
     let names = cluster.names();
     names.iter().for_each(|name| cluster.power_off(name));
     for (number, name) in names.iter().enumerate() {
-        cluster.peer(name).config.release.level = Level::FIRST;
+        cluster.peer(name).config.release.level = Level::SECOND;
         cluster.restart_with(name, if number == 0 { founded(2) } else { Default::default() });
     }
     cluster.pass(3_000);
@@ -114,15 +114,15 @@ fn documents_take_their_lanes_when_the_level_rises() {
     for name in &names {
         cluster.pass(if *name == "c3" { 8_000 } else { 500 });
         if *name == "c3" {
-            assert_eq!(homes(&mut cluster, Level::FIRST), holders(&cluster));
+            assert_eq!(homes(&mut cluster, Level::SECOND), holders(&cluster));
         }
         cluster.power_off(name);
-        cluster.peer(name).config.release.level = Level::SECOND;
+        cluster.peer(name).config.release.level = Level::THIRD;
         cluster.start(name);
     }
     cluster.pass(15_000);
-    assert_ne!(homes(&mut cluster, Level::FIRST), holders(&cluster));
-    assert_eq!(homes(&mut cluster, Level::SECOND), holders(&cluster));
+    assert_ne!(homes(&mut cluster, Level::SECOND), holders(&cluster));
+    assert_eq!(homes(&mut cluster, Level::THIRD), holders(&cluster));
     for (number, doc) in docs.iter().enumerate() {
         cluster
             .holders(*doc)

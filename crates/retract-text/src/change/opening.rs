@@ -6,7 +6,7 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 
 /// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
-pub(crate) const RULES: u32 = 6;
+pub(crate) const RULES: u32 = 7;
 
 /// An import is planned by no rules, and keeps the number that release 099a588 gave it. Two copies of a keyed create
 /// are one only if they are the same bytes, also across an upgrade.
@@ -15,8 +15,13 @@ const RULES_OF_IMPORTS: u32 = 2;
 /// For the same reason, the runs and comments that come in with a file keep the number that release e710879b gave them.
 const RULES_WITH_IMPORTS: u32 = 3;
 
+/// Moves under earlier rules keep their meaning: a Word paragraph counts on in its old list.
+const RELISTING_RULES: u32 = 6;
+
+/// Is added to the number of the rules. Earlier releases read that as rules that they do not know, and would refuse a flag.
+const KEEPS_LISTS: u32 = 64;
+
 const HAS_TOKEN: u8 = 64;
-const RELISTS: u8 = 128;
 
 fn rules_for(role: Role) -> u32 {
     if role == Role::Import { RULES_OF_IMPORTS } else { RULES }
@@ -49,17 +54,26 @@ pub(crate) struct Opening {
     pub format: u8,
     /// The rules that plan its edits.
     pub rules: u32,
-    /// A Word paragraph that it moves counts in the list that it comes into.
-    pub relists: bool,
+    /// Its moves are read as under the rules before [`RELISTING_RULES`], since some server knows no others.
+    keeps_lists: bool,
 }
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role), relists: false }
+        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role), keeps_lists: false }
     }
 
     pub fn with_import(self, is_importing: bool) -> Self {
         Self { rules: if is_importing && self.role != Role::Import { RULES_WITH_IMPORTS } else { self.rules }, ..self }
+    }
+
+    pub fn keeping_lists(self, keeps_lists: bool) -> Self {
+        Self { keeps_lists: keeps_lists && self.relists(), ..self }
+    }
+
+    /// Whether a Word paragraph that it moves counts in the list that it comes into.
+    pub fn relists(&self) -> bool {
+        self.rules >= RELISTING_RULES && !self.keeps_lists
     }
 
     /// Whether this release plans the run's edits as the one that opened it did.
@@ -82,7 +96,7 @@ impl Opening {
             Role::Attributes => 4,
             Role::Settle => 5,
         };
-        let marks = u8::from(*automatic) << 5 | flag(token.is_some(), HAS_TOKEN) | flag(self.relists, RELISTS);
+        let marks = u8::from(*automatic) << 5 | flag(token.is_some(), HAS_TOKEN);
         out.byte(role | (*kind as u8) << 3 | marks);
         if let Role::Undo(undone) = self.role {
             out.raw(&undone.0.to_be_bytes());
@@ -97,7 +111,7 @@ impl Opening {
             out.varint(*issued_ms);
         }
         if self.format > 1 {
-            out.varint(self.rules.into());
+            out.varint((self.rules + if self.keeps_lists { KEEPS_LISTS } else { 0 }).into());
         }
     }
 
@@ -113,8 +127,8 @@ impl Opening {
             5 if format > 1 => Role::Settle,
             _ => return Err(unknown()),
         };
-        let [has_token, relists] = [HAS_TOKEN, RELISTS].map(|bit| format > 1 && flags & bit != 0);
-        let kind = match (flags ^ flag(has_token, HAS_TOKEN) ^ flag(relists, RELISTS)) >> 3 & !4 {
+        let has_token = format > 1 && flags & HAS_TOKEN != 0;
+        let kind = match (flags ^ flag(has_token, HAS_TOKEN)) >> 3 & !4 {
             0 => AuthorKind::Person,
             1 => AuthorKind::Agent,
             2 => AuthorKind::Admin,
@@ -126,6 +140,7 @@ impl Opening {
             || Ok::<_, Error>(TokenId { id: u64::from_be_bytes(reader.array()?), issued_ms: reader.varint()? });
         let token = has_token.then(&mut token).transpose()?;
         let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0, token };
-        Ok(Self { role, signature, format, rules: if format > 1 { reader.u32()? } else { 1 }, relists })
+        let rules = if format > 1 { reader.u32()? } else { 1 };
+        Ok(Self { role, signature, format, rules: rules & !KEEPS_LISTS, keeps_lists: rules & KEEPS_LISTS != 0 })
     }
 }

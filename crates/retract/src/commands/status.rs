@@ -166,7 +166,7 @@ fn advice_on_cores(status: &api::ClusterStatus) -> Option<String> {
     let advice = || {
         format!("Some cores are unused: {}. Raise `cores` there to carry more edits.", brief(&servers.join(", "), 200))
     };
-    (status.level >= Level::SECOND.0 && !servers.is_empty()).then(advice)
+    (status.level >= Level::THIRD.0 && !servers.is_empty()).then(advice)
 }
 
 fn peers(status: &api::ClusterStatus, all: bool) {
@@ -340,6 +340,6 @@ fn more_cores_are_suggested_to_a_server_that_has_its_machine_to_itself() {
     };
     let peers = Vec::from([("a", 1, 6), ("b", 6, 6), ("c", 1, 2), ("c", 1, 2)].map(peer));
     let advice = |level| advice_on_cores(&api::ClusterStatus { level, peers: peers.clone(), ..Default::default() });
-    assert_eq!(advice(1), None);
-    assert_eq!(advice(2).unwrap(), "Some cores are unused: a uses 1 of 6. Raise `cores` there to carry more edits.");
+    assert_eq!(advice(2), None);
+    assert_eq!(advice(3).unwrap(), "Some cores are unused: a uses 1 of 6. Raise `cores` there to carry more edits.");
 }

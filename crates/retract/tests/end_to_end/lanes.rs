@@ -132,11 +132,11 @@ async fn lost_lanes_are_filled_again_and_a_new_disk_with_fewer_cores_ends_the_ot
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_promise_holds_while_lanes_open_with_the_level_and_cores_fall_and_rise() {
     let mut cluster = Cluster::plan(5, &["--cores", "2"]).await;
-    cluster.set_flag(0, "--max-level", "1");
+    cluster.set_flag(0, "--max-level", "2");
     cluster.start_all().await;
     let steps = [
         (1, "--cores", "3", [1, 1, 1, 1, 1]),
-        (0, "--max-level", "2", [2, 3, 2, 2, 2]),
+        (0, "--max-level", "3", [2, 3, 2, 2, 2]),
         (1, "--cores", "1", [2, 1, 2, 2, 2]),
         (1, "--cores", "4", [2, 4, 2, 2, 2]),
     ];

@@ -31,7 +31,7 @@ macro_rules! for_releases {
 }
 
 for_releases!(
-    [of_ab9a881, of_099a588, of_ff5ea87e, of_e710879b, of_492499d6]:
+    [of_ab9a881, of_099a588, of_ff5ea87e, of_e710879b, of_492499d6, of_f89a2b2c]:
     old_folders_open_whole_and_their_reverts_can_be_undone,
     an_old_backup_restores_whole_and_its_reverts_can_be_undone,
     an_old_laptop_keeps_its_pin_with_no_server_in_reach,
@@ -41,7 +41,7 @@ for_releases!(
 
 // The first release's changes say nothing of their requests.
 for_releases!(
-    [of_099a588, of_ff5ea87e, of_e710879b, of_492499d6]:
+    [of_099a588, of_ff5ea87e, of_e710879b, of_492499d6, of_f89a2b2c]:
     a_request_that_the_old_release_took_shows_once_when_it_is_sent_again,
 );
 
@@ -351,7 +351,7 @@ async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new(release: &s
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_the_old_release_left_open_has_one_effect() {
-    for release in ["e710879b", "492499d6"] {
+    for release in ["e710879b", "492499d6", "f89a2b2c"] {
         let (mut cluster, mut record) = unpacked(release).await;
         record.in_flight = std::mem::take(&mut record.plans);
         cluster.start_all().await;

@@ -25,6 +25,7 @@ fn a_moved_clause_keeps_its_count_until_every_server_can_read_another() {
     for (level, wanted) in [
         (Level::FIRST, "1. Scope. See Section 2.\n1. Help.\n2. Fees.\nSCHEDULE 1\n2. Staff.\n"),
         (Level::SECOND, "1. Scope. See Section 3.\n2. Help.\n3. Fees.\nSCHEDULE 1\n1. Staff.\n"),
+        (Level::THIRD, "1. Scope. See Section 3.\n2. Help.\n3. Fees.\nSCHEDULE 1\n1. Staff.\n"),
     ] {
         let cluster = Cluster::at_level(3, level);
         let (ada, _) = Desk::open(&cluster, &two_lists(&body, 1), None);

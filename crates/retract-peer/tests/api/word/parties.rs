@@ -55,7 +55,7 @@ fn naming_the_sender_leaves_their_reply_the_last_that_was_received() {
 
     let text = Desk { client: cluster.person(0, "Ada"), doc: cluster.document("Pay.") };
     text.post("sender", json!({"from": "Acme"})).refused(400, "bad_request");
-    let mixed = Cluster::at_level(3, Level::FIRST);
+    let mixed = Cluster::at_level(3, Level::SECOND);
     Desk::open(&mixed, &contract(), None).0.post("sender", json!({"from": "Acme"})).refused(409, "conflict");
 }
 

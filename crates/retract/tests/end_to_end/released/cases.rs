@@ -205,3 +205,10 @@ async fn a_reply_is_compared_with_the_signs_that_were_sent() {
         assert_eq!(told["repeated"], true, "{told}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clause_that_was_moved_into_another_list_keeps_its_number() {
+    let (cluster, names) = upgraded("clause_in_another_list").await;
+    assert_eq!(names["numbered"], "1. Scope.\n2. Help.\n3. Fees.\nSCHEDULE 1\n1. Staff.\n");
+    assert_eq!(get(&cluster, 0, &of(&names, "?view=numbered")).await["text"], names["numbered"]);
+}
