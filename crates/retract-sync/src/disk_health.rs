@@ -67,6 +67,7 @@ impl Node {
             self.deny_being_down();
             // Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.
             self.doubt_all_links();
+            self.note_waking();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Hearing of removals after a sleep or a partition, as after a start.
+//! Hearing of removals after a sleep, a partition or a failure of the disk, as after a start.
 //!
 //! A copy that has caught up stays so, since a peer that is cut off must go on serving. But once the others are in reach
 //! again, it may lack a removal that they have saved. So its first caller waits until it has what they hold. What is saved
@@ -9,7 +9,7 @@ use crate::contacts::Reach;
 use crate::wire::Stamp;
 use crate::{DocId, Node, PeerId};
 
-/// A copy that is still behind after this long is lagging, and replies say so.
+/// How long its links may take to come back.
 const RETURNING_MS: u64 = 30_000;
 /// A longer round trip is a queue, in which a removal may be waiting.
 const LONGEST_ROUND_TRIP_MS: u64 = 3_000;
@@ -19,12 +19,13 @@ const LONGEST_ROUND_TRIP_MS: u64 = 3_000;
 pub(super) struct Return {
     at_ms: u64,
     stamp: Stamp,
-    /// Its links look dead until it has dialled again or read its sockets.
+    /// It has served nobody, so no client of its own is held up by a check. Its links may look dead until it has dialled
+    /// again or read its sockets.
     has_slept: bool,
 }
 
 impl Node {
-    /// The process has stood still for so long that the others have given up its links.
+    /// The process has stood still for so long that the others have given up its links, or its disk works again.
     pub(crate) fn note_waking(&mut self) {
         self.note_return(true);
     }
@@ -59,11 +60,10 @@ impl Node {
         self.knowledge.returned.is_some_and(|it| it.has_slept && is_early(it.at_ms))
     }
 
-    /// When this peer came back, if that was lately and the copy in memory has not been checked since.
+    /// When this peer came back, if the copy in memory has not been checked since.
     pub(crate) fn unchecked_return_ms(&self, doc: DocId) -> Option<u64> {
         let at_ms = self.knowledge.returned?.at_ms;
-        let is_unchecked = || self.loaded(doc).is_some_and(|loaded| loaded.checked_return_ms != Some(at_ms));
-        (self.elapsed_ms() - at_ms < RETURNING_MS && is_unchecked()).then_some(at_ms)
+        self.loaded(doc).is_some_and(|loaded| loaded.checked_return_ms != Some(at_ms)).then_some(at_ms)
     }
 
     /// As [`Node::is_open`], for a client whose socket is open. It was served all through a partition, so the heal need not stop it.
@@ -99,7 +99,11 @@ impl Node {
     }
 
     fn was_in_touch_at(&self, doc: DocId, peer: PeerId, time_ms: u64) -> bool {
-        self.is_in_touch(doc, peer)
-            || self.whole_as_of_ms(doc, peer).is_some_and(|as_of_ms| as_of_ms + IN_TOUCH_MS > time_ms)
+        let as_of_ms = self.whole_as_of_ms(doc, peer);
+        if self.knowledge.returned.is_some_and(|it| it.has_slept) {
+            // It may have passed requests on until just now, and so shown newer text than its own.
+            return as_of_ms.is_some_and(|as_of_ms| as_of_ms >= time_ms);
+        }
+        self.is_in_touch(doc, peer) || as_of_ms.is_some_and(|as_of_ms| as_of_ms + IN_TOUCH_MS > time_ms)
     }
 }

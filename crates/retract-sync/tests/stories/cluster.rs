@@ -15,6 +15,8 @@ pub const OFFICE_ROUND_TRIP_MS: u64 = 80;
 pub struct Peer {
     pub config: Config,
     pub disk: MemoryDisk,
+    /// It gets no turns. Isolate it too.
+    pub is_paused: bool,
     /// Writes pile up, and nothing is synced.
     pub disk_stalled: bool,
     /// The log is synced, but no other file is read or written.
@@ -131,6 +133,7 @@ impl Cluster {
             Peer {
                 config,
                 disk,
+                is_paused: false,
                 disk_stalled: false,
                 files_stalled: false,
                 files_every_ms: 1,
@@ -260,7 +263,7 @@ impl Cluster {
     fn turn(&mut self, name: Name) {
         let now = self.now();
         let peer = self.peer(name);
-        let Some((node, store)) = &mut peer.running else { return };
+        let Some((node, store)) = peer.running.as_mut().filter(|_| !peer.is_paused) else { return };
         let mut stepped = node.next_deadline() <= now.steady_ms;
         if stepped {
             node.handle_tick(now);

@@ -31,6 +31,72 @@ fn a_peer_that_was_cut_off_opens_nothing_old_once_it_is_back_and_holds_up_no_oth
     assert!(cluster.node("b1").is_open(doc));
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    Stopped,
+    Paused,
+    CutOff,
+    HungDisk,
+    FullDisk,
+    UnwritableDisk,
+}
+
+impl Absence {
+    fn set(self, cluster: &mut Cluster, name: Name, is_away: bool) {
+        match self {
+            Self::Stopped if is_away => cluster.power_off(name),
+            Self::Stopped => cluster.start(name),
+            Self::Paused | Self::CutOff => {
+                cluster.peer(name).is_paused = is_away && matches!(self, Self::Paused);
+                if is_away { cluster.isolate(name) } else { cluster.heal() }
+            }
+            Self::HungDisk => cluster.peer(name).disk_stalled = is_away,
+            Self::FullDisk => cluster.peer(name).disk.set_full(is_away),
+            Self::UnwritableDisk => cluster.peer(name).disk.fail_after(is_away.then_some(0)),
+        }
+        // After a failed write, only a restart helps.
+        if !is_away && matches!(self, Self::FullDisk | Self::UnwritableDisk) {
+            cluster.power_off(name);
+            cluster.start(name);
+        }
+    }
+}
+
+#[test]
+fn however_a_server_comes_back_it_opens_nothing_without_the_removal_and_the_edit_that_it_missed() {
+    use Absence::*;
+    for absence in [Stopped, Paused, CutOff, HungDisk, FullDisk, UnwritableDisk] {
+        // A failing disk drops what is pushed from its first moment on. A silent link takes a while to count as lost.
+        let lasting: &[u64] = if matches!(absence, Paused | CutOff) { &[5_000] } else { &[10, 5_000] };
+        for &lasts_ms in lasting {
+            let mut cluster = Cluster::of(&TRIO);
+            let [doc, other] = [(); 2].map(|()| cluster.create("ada", "Pay in 30 days."));
+            cluster.pass(3_000);
+            [doc, other].into_iter().for_each(|doc| _ = cluster.read("cyd", doc).unwrap());
+            absence.set(&mut cluster, "cyd", true);
+            let has_failing_disk = matches!(absence, HungDisk | FullDisk | UnwritableDisk);
+            if has_failing_disk {
+                cluster.append("cyd", other, "lawyer", None, &" More.".repeat(100_000));
+                cluster.pass(5_000);
+                assert_eq!(cluster.node("cyd").hindrance(), Some(Hindrance::DiskFailed), "{absence:?}");
+            }
+            crate::laptops::restrict(&mut cluster, doc, "amy");
+            cluster.append_saved("ada", doc, " Or in 90.");
+            cluster.pass(lasts_ms);
+
+            absence.set(&mut cluster, "cyd", false);
+            let told = format!("{absence:?} for {lasts_ms} ms");
+            let is_back = |_| {
+                cluster.pass(1);
+                !cluster.node("cyd").is_cut_off() && cluster.node("cyd").hindrance() != Some(Hindrance::DiskFailed)
+            };
+            assert!((0..10_000).any(is_back), "{told}");
+            assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay in 30 days. Or in 90.", "{told}");
+            assert_eq!(cluster.node("cyd").summary(doc).unwrap().access, ["amy"], "{told}");
+        }
+    }
+}
+
 #[test]
 fn the_side_with_more_revocations_waits_for_the_others_too() {
     let (near, far) = (["a1", "a2"], ["b1", "b2"]);
