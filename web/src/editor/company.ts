@@ -8,6 +8,7 @@ import type { AuthorKind } from "../api/types";
 import type { LiveDocument } from "../sync/document";
 import { endOf } from "../sync/moves";
 import { hueOf } from "../ui/format";
+import { Rest } from "../ui/rest";
 import { markSet } from "./marks";
 import { seenAt } from "./markup/places";
 
@@ -106,6 +107,7 @@ export class Company {
   private view!: EditorView;
   /** The latest news of each guest, with the digest of the version that its offsets refer to. */
   private readonly news = new Map<string, { guest: Guest; digest: number }>();
+  private readonly drawing = new Rest(() => this.doc.session.whenCaughtUp(() => this.show()));
   private resting?: ReturnType<typeof setTimeout>;
   private timers: ReturnType<typeof setInterval>[] = [];
 
@@ -117,15 +119,13 @@ export class Company {
   start(view: EditorView): void {
     this.view = view;
     this.doc.onMessage.add((message) => this.hear(message));
-    this.timers = [
-      setInterval(() => this.pointSoon(), REPEAT_MS),
-      setInterval(() => this.doc.session.whenCaughtUp(() => this.show()), 1000),
-    ];
+    this.timers = [setInterval(() => this.pointSoon(), REPEAT_MS), setInterval(() => this.drawing.poke(), 1000)];
     this.pointSoon();
   }
 
   stop(): void {
     this.timers.forEach(clearInterval);
+    this.drawing.stop();
     clearTimeout(this.resting);
   }
 
@@ -171,7 +171,7 @@ export class Company {
   private note(guest: Guest): void {
     const first = !this.news.size;
     this.news.set(guest.client, { guest, digest: this.doc.session.digest! });
-    if (first) queueMicrotask(() => this.doc.session.whenCaughtUp(() => this.show()));
+    if (first) queueMicrotask(() => this.drawing.poke());
   }
 
   private show(): void {

@@ -3,7 +3,7 @@
 // A comparison stays as it was opened, and a restore reverses just that. Runs that others still have open stay whole
 // unless they are ticked, since their writers may be in the middle of a sentence.
 
-import { useSignal } from "@preact/signals";
+import { useComputed, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { codeOf, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
@@ -64,9 +64,11 @@ function useChanges(doc: LiveDocument, since: string, until: string) {
     loading.poke(true);
     return () => void ((isWanted = false), doc.onMessage.delete(hear), loading.stop());
   }, [until, round.value]);
-  const changes = compared.value;
-  const isOutdated = changes && latest.value !== undefined && latest.value !== digestOf(changes.version);
-  return { changes, problem: problem.value, isOutdated, again: () => round.value++ };
+  // Computed, or each word of a stream would draw the whole comparison.
+  const isOutdated = useComputed(
+    () => compared.value && latest.value !== undefined && latest.value !== digestOf(compared.value.version),
+  ).value;
+  return { changes: compared.value, problem: problem.value, isOutdated, again: () => round.value++ };
 }
 
 /** The runs under way, for each writer. */

@@ -418,3 +418,19 @@ test("keys that wait for a new run do not build on its opening until that is sav
   script.welcome("One.", "w0", "second").openRun("r");
   expect(script.edit).toMatchObject({ run: "r", base: "v0", splices: [{ at: 4, insert: "!" }] });
 });
+
+test("a slow page draws a stream of others' edits or reverts in few steps, and the first revert at once", () => {
+  const script = new Script().welcome("[]", "v0");
+  let now = 0;
+  // So each drawing takes 10 ms.
+  const clock = vi.spyOn(performance, "now").mockImplementation(() => (now += 10));
+  for (let word = 1; word <= 3; word++) script.other(`v${word}`, { at: word, insert: `${word}` });
+  expect(script.screen.toString()).toBe("[1]");
+  vi.advanceTimersByTime(80);
+  expect(script.screen.toString()).toBe("[123]");
+  for (const version of ["v4", "v5", "v6"]) script.other(version, { at: 1, delete: 1 }).hear({ revert: {} as Revert });
+  expect(script.screen.toString()).toBe("[23]");
+  vi.advanceTimersByTime(80);
+  expect(script.screen.toString()).toBe("[]");
+  clock.mockRestore();
+});

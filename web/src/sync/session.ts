@@ -7,6 +7,7 @@
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
 import { type Change, type Cursor, DIALECT, digestOf, type Patch, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
+import { Rest } from "../ui/rest";
 import { textOf } from "./changes";
 import { unheard } from "./currency";
 import { markOfCut, styledCutOf } from "./cuts";
@@ -36,9 +37,7 @@ const MOST_UNSEEN = 50;
 const UNSAYABLE = new Set(["read_only", "bad_request", "too_large"]);
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
-function canWait({ change, presence, run, pong }: PeerMessage): boolean {
-  return change ? change.n === undefined : (presence ?? run ?? pong) !== undefined;
-}
+const isAnswer = (it: PeerMessage) => (it.change?.n ?? it.welcome ?? it.opened ?? it.saved ?? it.error) !== undefined;
 
 export class Session implements LinkEvents {
   online = false;
@@ -48,6 +47,9 @@ export class Session implements LinkEvents {
   history: UndoStack;
   readonly retyping = new Retyping(() => this.advance());
   private readonly wire: Wire;
+  /** A browser draws a key at once only if it has been at rest. Otherwise the key waits for the next 60 Hz frame. */
+  private readonly edits = new Rest(() => this.isTyping || this.advance());
+  private readonly reviews = new Rest(() => this.advance());
   private mirror?: Mirror;
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
   private showing = false;
@@ -212,6 +214,7 @@ export class Session implements LinkEvents {
   close(): void {
     this.online = false;
     this.wire.close();
+    for (const rest of [this.edits, this.reviews]) rest.stop();
     clearTimeout(this.typing);
     clearTimeout(this.timer);
   }
@@ -245,8 +248,8 @@ export class Session implements LinkEvents {
       if (message.pong) this.leaveIfNotSaving();
       this.events.heard(message);
     }
-    // A browser draws a key at once only if it has been at rest. Otherwise the key waits for the next 60 Hz frame.
-    if (!this.isTyping || !messages.every(canWait)) this.advance();
+    if (messages.some(isAnswer)) this.advance();
+    else (messages.some((it) => it.revert ?? it.attributes) ? this.reviews : this.edits).poke();
   }
 
   private leaveIfNotSaving(): void {
