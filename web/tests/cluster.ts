@@ -85,6 +85,11 @@ export class Cluster {
     return new Author(new Client(this.token(name, kind), [urls[peer]!, ...urls]));
   }
 
+  /** Its owner, on the laptop that was added last. */
+  onLaptop(token: string): Author {
+    return new Author(new Client(token, [this.peers.at(-1)!.url]));
+  }
+
   /** The text on each of these peers, asked one by one. */
   texts(doc: string, peers = this.peers.map((_, index) => index)): Promise<string[]> {
     const token = this.token("Checker");

@@ -8,9 +8,3 @@ export interface Splice {
   delete?: number;
   insert?: string;
 }
-
-export interface Selection {
-  run: string;
-  passages?: string[];
-  include_unseen?: boolean;
-}

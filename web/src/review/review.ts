@@ -5,18 +5,7 @@ import { Decoration, EditorView } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
 import { messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type {
-  Choice,
-  Kept,
-  Passage,
-  Redline,
-  Revert,
-  RevertList,
-  RevertReply,
-  Run,
-  RunAccepted,
-  Selection,
-} from "../api/types";
+import type { Choice, Kept, Passage, Redline, Revert, RevertList, RevertReply, Run, RunAccepted } from "../api/types";
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
@@ -27,6 +16,7 @@ import { nameOf } from "../word/authors";
 import { Actions } from "./actions";
 import { acceptorOf } from "./cards";
 import { Choices, type Contested } from "./choices";
+import { type Group, partInClause, partOf } from "./clauses";
 import { Places } from "./places";
 import { Reading } from "./reading";
 import type { Facts } from "./receipts";
@@ -83,7 +73,7 @@ export class Review {
   private view!: EditorView;
   /** The way from the screen that the study was loaded on to the present one. */
   private sinceStudy?: ChangeDesc;
-  private readonly studying = new Refresher(600, () => this.loadStudy());
+  readonly studying = new Refresher(600, () => this.loadStudy());
 
   constructor(
     private readonly doc: LiveDocument,
@@ -265,38 +255,44 @@ export class Review {
     });
   }
 
-  /** `clause` is the title of the one that some passages are in. */
-  takeBack(selection: Selection, clause?: string): void {
+  takeBack(): void {
     const study = this.study.value!;
-    const selected = selection.passages && new Set(selection.passages);
-    const choices = this.choices.for(study.contested.filter(({ id }) => selected?.has(id) ?? true));
-    // The peer adds what an agent has streamed on since, so that must count from where the passages end.
-    const previewed = selected && study.run.open ? study.passagesVersion : study.version;
-    const body = { ...selection, choices, reason: this.reason.value, previewed };
-    this.send(body, study, clause);
+    const [choices, reason] = [this.choices.for(study.contested), this.reason.value];
+    const body = { run: study.run.run, choices, reason, previewed: study.version };
+    const send = (more: object) => this.actions.step("/reverts", { ...body, ...more }, this.naming(study, reason));
+    const act = (more = {}) => this.actions.act(body.run, () => send(more), insist);
+    const insist = () => act({ include_unseen: true });
+    act();
   }
 
-  private send(body: Selection & { reason: string }, study: Study, clause?: string): void {
-    const insist = body.passages ? undefined : () => this.send({ ...body, include_unseen: true }, study);
-    const { run, passages } = study;
-    const about = () => {
+  /** Takes back a clause, or only one of its passages. */
+  takeBackPart(group: Group, only?: Passage): void {
+    const [study, reason] = [this.study.value!, this.reason.value];
+    const passages = only ? [only] : group.passages.filter(({ reverted }) => !reverted);
+    const ids = new Set(passages.map(({ id }) => id));
+    const choices = this.choices.for(study.contested.filter(({ id }) => ids.has(id)));
+    this.actions.act([...ids].join(), async () => {
+      const part = only ? partOf(study, passages) : await partInClause(this.doc, study, group, choices);
+      const naming = this.naming(study, reason, { name: group.name, passages });
+      await this.actions.step("/reverts", { run: study.run.run, ...part, choices, reason }, naming);
+    });
+  }
+
+  /** What names a revert on its receipt, once it is saved. */
+  private naming({ run, passages, keptIds }: Study, reason: string, part?: { name: string; passages: Passage[] }) {
+    return () => {
       // The reviewer may have gone on to another run, or to another reason, meanwhile.
-      if (this.selected.value === run.run && this.reason.value === body.reason) this.reason.value = "";
-      if (this.selected.value === run.run && !body.passages) this.select(undefined);
-      const whose = `by ${nameOf(run)}${clause ? ` in “${clause}”` : ""}`;
-      const subject = body.passages
-        ? `the ${body.passages.length > 1 ? "changes" : "change"} ${whose}`
-        : `the run ${whose}`;
+      if (this.selected.value === run.run && this.reason.value === reason) this.reason.value = "";
+      if (this.selected.value === run.run && !part) this.select(undefined);
+      const whose = `by ${nameOf(run)}${part?.name ? ` in “${part.name}”` : ""}`;
+      const subject = `the ${part ? (part.passages.length > 1 ? "changes" : "change") : "run"} ${whose}`;
       // More of an open run may yet arrive and go, so no count of it is final.
-      const counted = run.open && !body.passages ? {} : { whose };
-      const acceptors = passages.flatMap(
-        (passage) => ((body.passages?.includes(passage.id) ?? true) && acceptorOf(passage)) || [],
-      );
+      const counted = run.open && !part ? {} : { whose };
+      const acceptors = (part?.passages ?? passages).flatMap((passage) => acceptorOf(passage) ?? []);
       return ({ kept }: Facts) => {
-        const outrun = run.open && study.keptIds === idsOf(kept);
+        const outrun = run.open && keptIds === idsOf(kept);
         return { subject, ...counted, reverting: true, passages, outrun, acceptors };
       };
     };
-    this.actions.act(body.passages?.join() ?? body.run, () => this.actions.step("/reverts", body, about), insist);
   }
 }

@@ -2,8 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import type { Passage, Run } from "../api/types";
-import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline";
+import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { count, list, when } from "../ui/format";
@@ -11,6 +10,7 @@ import { Act, Icon, Switch } from "../ui/parts";
 import { creditOf } from "../word/authors";
 import { AcceptedOnly, acceptorOf, Change, Notes, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
+import { byClause, type Group, type Row, rowsOf } from "./clauses";
 import { ContestedList } from "./contested";
 import { MODES, type Review, type Study } from "./review";
 import { isImport } from "./runs";
@@ -18,42 +18,6 @@ import { tally } from "./spots";
 import { subjectOf } from "./wording";
 
 const FIRST_ROWS = 100;
-
-/** A passage with a key that, unlike its ID, stays while the run writes on in it. */
-type Row = Passage & { key: string };
-
-interface Group {
-  name: string;
-  passages: Row[];
-}
-
-function rowsOf(passages: Passage[]): Row[] {
-  const counts = new Map<string | null, number>();
-  return passages.map((passage) => {
-    const index = counts.get(passage.clause) ?? 0;
-    counts.set(passage.clause, index + 1);
-    return { ...passage, key: `${passage.clause} ${index}` };
-  });
-}
-
-/** The peer names each passage's clauses. They are listed by the outermost, or by its parts if there is only one. */
-function byClause(passages: Passage[], sections: Section[]): Group[] {
-  const level = new Set(passages.map(({ section }) => section)).size > 1 ? "section" : "clause";
-  const groups: Group[] = [];
-  for (const [index, passage] of rowsOf(passages).entries()) {
-    const name = passage[level];
-    if (index && name === passages[index - 1]![level]) groups.at(-1)!.passages.push(passage);
-    else groups.push({ name: titled(name, passage.at, sections), passages: [passage] });
-  }
-  return groups;
-}
-
-/** "4 Liability" for "4". */
-function titled(name: string | null, at: number, sections: Section[]): string {
-  const own = sectionIndex(sections, at);
-  const section = [sections[own], clauseAt(sections, at)].find((each) => each?.number === name);
-  return name && !section ? name : nameOf(section);
-}
 
 function Changes({
   review,
@@ -70,8 +34,6 @@ function Changes({
   editable: boolean;
   unread: Set<string>;
 }) {
-  const takeBack = (passages: Row[]) =>
-    review.takeBack({ run: run.run, passages: passages.map(({ id }) => id) }, group.name);
   const lapsed = (passages: Row[]) => passages.filter(({ id }) => review.choices.lapsed.value.has(id)).length;
   // What an agent streams on there is no other thing to take back. A change that comes in above is.
   const aboutOne = (row: Row) => [
@@ -103,7 +65,7 @@ function Changes({
               accepted,
             ]}
             aria-label={`Take back clause${withAccepted && `${withAccepted}:`} ${group.name}`}
-            onClick={() => takeBack(standing)}
+            onClick={() => review.takeBackPart(group)}
           >
             Take back clause{withAccepted}
           </Act>
@@ -146,7 +108,7 @@ function Changes({
                     about={aboutOne(passage)}
                     aria-label="Take back this change"
                     title="Take back this change"
-                    onClick={() => takeBack([passage])}
+                    onClick={() => review.takeBackPart(group, passage)}
                   >
                     <Icon name="undo" />
                   </Act>
@@ -208,7 +170,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const acceptors = study.passages.flatMap((passage) => acceptorOf(passage) ?? []);
   const submit = (event: Event) => {
     event.preventDefault();
-    review.takeBack({ run: run.run });
+    review.takeBack();
   };
   return (
     <form class="confirm" onSubmit={submit}>
