@@ -9,7 +9,7 @@ import type { ClientMessage, Edit } from "../src/api/live";
 import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
 import { Line } from "./line";
-import { pressWhenSteady } from "./pressing";
+import { provoke } from "./provoking";
 
 const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 
@@ -76,7 +76,6 @@ export class Tab {
 
   constructor(readonly page: Page) {
     this.network = new Network(page);
-    pressWhenSteady(this.content);
   }
 
   get content() {
@@ -194,7 +193,7 @@ export class Tab {
 
   /** Another tab of the same browser, behind the same `Network`. */
   async sibling(url = this.page.url()): Promise<Tab> {
-    const tab = new Tab(await this.page.context().newPage());
+    const tab = new Tab(await provoke(await this.page.context().newPage()));
     await tab.page.goto(url);
     return tab;
   }
@@ -366,7 +365,7 @@ export class World {
     context.on("console", (message) => {
       if (/Content Security Policy|CodeMirror|update listener/.test(message.text())) this.errors.push(message.text());
     });
-    return new Tab(await context.newPage());
+    return new Tab(await provoke(await context.newPage()));
   }
 
   private async visit(

@@ -8,7 +8,7 @@ import type { Doc, MatterList, MatterSummary } from "../api/types";
 import type { DocDialog } from "../pages/files";
 import { go, route } from "../route";
 import { notify, warnIfUnsaved } from "../ui/notices";
-import { Dialog, Problem } from "../ui/parts";
+import { Awaited, Dialog, Problem } from "../ui/parts";
 
 const PAGE = 1000;
 
@@ -83,7 +83,7 @@ export function MatterField({ client, none }: { client: Client; none?: string })
     const failed = (error: unknown) => (problem.value = `Your matters cannot be listed. ${messageOf(error)}`);
     writableMatters(client).then((all) => (matters.value = all), failed);
   }, [client]);
-  if (!matters.value) return problem.value ? <p class="muted">{problem.value}</p> : null;
+  if (!matters.value) return problem.value ? <p class="muted">{problem.value}</p> : <Awaited />;
   if (!matters.value.length) return none ? null : <p>You may edit in no matter. Make one on the home page.</p>;
   return (
     <label>
@@ -107,7 +107,7 @@ export function NewInMatter({ client }: { client: Client }) {
 }
 
 export function FileDialog({ client, id, title, onClose }: DocDialog) {
-  const [authors, problem] = [useSignal<string[] | null>(null), useSignal("")];
+  const [authors, problem] = [useSignal<string[] | null | undefined>(undefined), useSignal("")];
   useEffect(() => {
     const reading = client.get<Doc>(path`/docs/${id}`, { brief: true });
     reading.then(
@@ -126,6 +126,7 @@ export function FileDialog({ client, id, title, onClose }: DocDialog) {
       <p class="muted">
         Only its members can then open the document. It can go on to another matter, but never back to none.
       </p>
+      {authors.value === undefined && !problem.value && <Awaited />}
       {authors.value && (
         <p class="caution">
           It also stays restricted to named authors. Use Share afterwards to open it to all members.

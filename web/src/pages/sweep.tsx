@@ -9,7 +9,7 @@ import { cardsOf, tally } from "../review/spots";
 import { href, replace, route } from "../route";
 import { count, when } from "../ui/format";
 import { attempt, notifyBusy } from "../ui/notices";
-import { Act, Problem, Table } from "../ui/parts";
+import { Act, Awaited, Problem, Table } from "../ui/parts";
 import { Frame } from "./frame";
 import { MatterField, matterIn } from "../firm/filing";
 import { noteSweep, sweepsOf } from "./sweeps";
@@ -170,24 +170,27 @@ function Sparing(props: {
   preview: (scope: Scope) => void;
 }) {
   const { client, docs, scope, accepted, busy, preview } = props;
-  const where = useSignal<SweptDoc[]>([]);
+  const [where, isCounting] = [useSignal<SweptDoc[]>([]), useSignal(true)];
   useEffect(() => {
     let isWanted = true;
     const body = { ...scope, spare_accepted: false, dry_run: true };
     const add = async () => {
-      accepted.value = 0;
+      isCounting.value = true;
+      const found: SweptDoc[] = [];
+      let total = 0;
       // A preview that spares lacks the documents in which all is accepted.
       const all = scope.spare_accepted ? (await client.post<Sweep>("/sweeps", body)).docs : docs;
       for (const swept of all.slice(0, MOST_COUNTED)) {
         const reply = await client.post<RevertReply>(path`/docs/${swept.doc}/reverts`, body);
         if (!isWanted) return;
-        accepted.value += reply.accepted?.length ?? 0;
-        if (reply.accepted?.length) where.value = [...where.value, swept];
+        total += reply.accepted?.length ?? 0;
+        if (reply.accepted?.length) found.push(swept);
       }
+      if (isWanted) [accepted.value, where.value] = [total, found];
     };
-    attempt(add());
+    attempt(add().finally(() => isWanted && (isCounting.value = false)));
     return () => void (isWanted = false);
-  }, []);
+  }, [docs]);
   const some = `${count(accepted.value, "change")}${docs.length > MOST_COUNTED ? " or more" : ""}`;
   return (
     <>
@@ -200,6 +203,7 @@ function Sparing(props: {
         />
         Spare {accepted.value ? `the ${some}` : "any changes"} that someone has accepted
       </label>
+      {isCounting.value && <Awaited />}
       {where.value.length > 0 && (
         <p class="muted">
           Accepted work is in:{" "}
@@ -364,7 +368,7 @@ export function SweepPage({ account }: { account: Account }) {
       scope.value = { ...chosen, spare_accepted: isSparing.value };
       return client.post("/sweeps", { ...scope.value, dry_run: true });
     }, true);
-  const changed = () => (scope.value = sweep.value = undefined);
+  const changed = () => ([scope.value, sweep.value, accepted.value] = [undefined, undefined, 0]);
   const start = (reason: string) =>
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
   const act = (action: Action, unsure?: "take" | "leave") => {

@@ -45,7 +45,8 @@ export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
         <span class="what">{labelOf(run)}</span>{" "}
         {run.untracked && <span class="caution untracked">Their file did not show these as tracked changes.</span>}
         {run.outside && <span class="muted">From a file that {run.author} brought in</span>}
-        <span class="muted">
+        {/* The clauses come later, and must not move what is below. */}
+        <span class="muted one-line" title={clauses.length ? clausesOf(clauses) : undefined}>
           {when(run.started_ms)}
           {clauses.length > 0 && ` · ${clausesOf(clauses)}`}
         </span>{" "}

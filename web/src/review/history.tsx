@@ -9,7 +9,7 @@ import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { when } from "../ui/format";
 import { attempt } from "../ui/notices";
-import { Act, Avatar } from "../ui/parts";
+import { Act, Avatar, Awaited } from "../ui/parts";
 import { clausesOf, Difference } from "./cards";
 import { clausesChangedBy } from "./changedClauses";
 import { Lines } from "./receipt";
@@ -65,7 +65,7 @@ function Clauses({ space: { doc }, revert }: { space: Workspace; revert: Revert 
 
 /** For a reviewer who has closed the tab before the race was known. `rivals` counts the reverts that could have won it. */
 function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; revert: Revert; rivals: number }) {
-  const lost = useSignal<string[]>([]);
+  const lost = useSignal<string[] | undefined>(undefined);
   useEffect(() => {
     let isWanted = true;
     const report = doc.client.get<Report>(doc.route + path`/reverts/${revert.revert}`);
@@ -73,9 +73,10 @@ function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; rev
       winner
         ? [`This did not stand: ${winner.author} ${deedOf(winner)}.`]
         : outvoted.map((each) => lostChoice(each, revert.author));
-    attempt(report.then((now) => isWanted && (lost.value = lines(now))));
+    attempt(report.then((now) => isWanted && (lost.value = lines(now))).finally(() => isWanted && (lost.value ??= [])));
     return () => void (isWanted = false);
   }, [rivals]);
+  if (!lost.value) return <Awaited />;
   if (!lost.value.length) return null;
   return (
     <div class="outvoted">

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
-import { Act, Switch } from "../ui/parts";
+import { Act, Awaited, Switch } from "../ui/parts";
 import { keepStill } from "../ui/still";
 import { RunSummary } from "./cards";
 import { History } from "./history";
@@ -37,6 +37,9 @@ function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; na
 
 function RunsTab({ space }: { space: Workspace }) {
   const { agents, outsiders, people } = space.runs;
+  const loads = [space.review.places.loading, agents.refresher, outsiders.refresher, people.refresher];
+  // Together, or each list would push those below it from under a pointer.
+  if (!loads.every(({ hasTried }) => hasTried.value)) return null;
   return (
     <>
       <PlaceList space={space} />
@@ -48,6 +51,14 @@ function RunsTab({ space }: { space: Workspace }) {
       <RunCards space={space} feed={people} name="People's runs" />
     </>
   );
+}
+
+/** Apart, so that a load's start and end do not draw the whole panel. */
+function Loads({ space: { review, runs } }: { space: Workspace }) {
+  const { taking, reading } = review.actions.receipts;
+  const loads = [review.studying, review.places.loading, runs.reverts.refresher, reading];
+  const awaited = [...loads.map(({ isAwaited }) => isAwaited.value), taking.value?.awaitsReport];
+  return <>{awaited.map((isAwaited, index) => isAwaited && <Awaited key={index} />)}</>;
 }
 
 export function ReviewPanel({ space }: { space: Workspace }) {
@@ -71,6 +82,7 @@ export function ReviewPanel({ space }: { space: Workspace }) {
   return (
     <aside class="review" aria-label="Review" ref={panel} onKeyDown={press}>
       <h2 class="unseen">Review</h2>
+      <Loads space={space} />
       {receipt && <ReceiptCard review={review} receipt={receipt} />}
       {selected ? (
         <StudyPanel key={selected} space={space} />

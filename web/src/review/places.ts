@@ -19,7 +19,7 @@ export class Places {
   version?: string;
   readonly extension = layer.field;
   private view!: EditorView;
-  private readonly loading = new Refresher(1500, () => this.load());
+  readonly loading = new Refresher(1500, () => this.load());
   /** Without a revert only a race makes a spot. That is rare, so it is looked for seldom, and not while typing. */
   private readonly watching = new Refresher(
     5000,

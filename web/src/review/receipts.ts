@@ -65,7 +65,7 @@ export class Receipts {
   private readonly doubted = new Set<Receipt>();
   /** A report that is on its way may be older than one that is asked for now. */
   private completing: Promise<unknown> = Promise.resolve();
-  private readonly reading = new Refresher(600, () => this.read());
+  readonly reading = new Refresher(600, () => this.read());
 
   constructor(private readonly doc: LiveDocument) {
     doc.onMessage.add((message) => this.hear(message));
@@ -127,7 +127,7 @@ export class Receipts {
 
   private doubt(receipts: Receipt[]): void {
     for (const receipt of receipts) this.doubted.add(receipt);
-    this.reading.poke();
+    this.reading.poke(receipts.some((receipt) => this.isShown(receipt)));
   }
 
   private async read(): Promise<void> {

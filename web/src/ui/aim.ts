@@ -24,6 +24,8 @@ interface Look {
 interface Watched extends Look {
   /** Earlier looks, each with when it ended. */
   past: (Look & { until: number })[];
+  /** The part of the window whose changes can move it. */
+  region: Element;
   timer?: ReturnType<typeof setTimeout>;
   layout?: number[];
 }
@@ -65,12 +67,17 @@ function layoutOf(control: HTMLElement): number[] {
   return [left, scrollers.reduce((sum, { scrollTop }) => sum + scrollTop, top), ...lengths];
 }
 
+function hasAwaited(region: Element): boolean {
+  return region.getElementsByClassName("awaited").length > 0;
+}
+
 function covers({ left, right, top, bottom }: DOMRect, { clientX: x, clientY: y }: Point): boolean {
   return x >= left - 1 && x <= right + 1 && y >= top - 1 && y <= bottom + 1 && bottom > top;
 }
 
-function mark(control: HTMLElement, { timer }: Watched): void {
-  if (timer !== undefined || control.dataset.busy) control.ariaDisabled = "true";
+/** A control says that it is waiting while a click would be refused, or an answer is due that may move it. */
+function mark(control: HTMLElement, { timer, region }: Watched): void {
+  if (timer !== undefined || control.dataset.busy || hasAwaited(region)) control.ariaDisabled = "true";
   else control.removeAttribute("aria-disabled");
 }
 
@@ -108,7 +115,7 @@ function surveySoon(): void {
 
 /** Watches a control, whose `data-about` names all that it would do. Returns what ends that. */
 export function watch(control: HTMLElement): () => void {
-  const watched: Watched = { box: new DOMRect(), past: [] };
+  const watched: Watched = { box: new DOMRect(), past: [], region: control.closest("aside, dialog, .banner, main")! };
   controls.set(control, watched);
   retire(control, watched);
   mark(control, watched);
@@ -119,7 +126,7 @@ export function watch(control: HTMLElement): () => void {
     characterData: true,
     attributeFilter: ["data-about", "data-busy", "open", "style"],
   };
-  observer.observe(control.closest("aside, dialog, .banner, main")!, changes);
+  observer.observe(watched.region, changes);
   surveySoon();
   return () => {
     retire(control, watched);

@@ -10,6 +10,9 @@ import { watch } from "./aim";
 import { hueOf } from "./format";
 import { attempt, notifyBusy, warn } from "./notices";
 
+/** An answer that takes longer may never come, and nobody should wait for it. */
+const AWAITED_MS = 4000;
+
 const ICONS = {
   back: "M15 5l-7 7 7 7",
   close: "M6 6l12 12M18 6L6 18",
@@ -60,6 +63,16 @@ export function Act({
   const button = useRef<HTMLButtonElement>(null);
   useLayoutEffect(() => watch(button.current!), []);
   return <button {...rest} ref={button} data-about={JSON.stringify(about)} data-busy={busy || undefined} />;
+}
+
+/** Drawn while an answer is due that may move the buttons around it. They say meanwhile that they are waiting. */
+export function Awaited() {
+  const isOverdue = useSignal(false);
+  useLayoutEffect(() => {
+    const timer = setTimeout(() => (isOverdue.value = true), AWAITED_MS);
+    return () => clearTimeout(timer);
+  }, []);
+  return isOverdue.value ? null : <span class="awaited" hidden />;
 }
 
 export function Avatar({ author, kind }: { author: string; kind: AuthorKind }) {

@@ -1,7 +1,13 @@
+import { signal } from "@preact/signals";
+
 const BUSY_MS = 200;
 
 /** Reloads something when it may have changed: one load at a time, with a gap between, and again if one fails. */
 export class Refresher {
+  /** An urgent load has yet to end. */
+  readonly isAwaited = signal(false);
+  /** The first has ended, well or badly. */
+  readonly hasTried = signal(false);
   private wanted = false;
   private urgent = false;
   private loading = false;
@@ -19,6 +25,7 @@ export class Refresher {
   poke(urgent = false): void {
     this.wanted = true;
     this.urgent ||= urgent;
+    if (urgent) this.isAwaited.value = true;
     if (!this.loading && (this.urgent || !this.gap)) void this.run();
   }
 
@@ -37,6 +44,7 @@ export class Refresher {
     // A tab that nobody is looking at should cost the peers nothing, so it waits as after a failure.
     const failed = document.hidden || (await this.load().catch(() => false)) === false;
     this.loading = false;
+    [this.isAwaited.value, this.hasTried.value] = [this.urgent, true];
     this.wanted ||= failed;
     this.gap = setTimeout(() => void this.run(), this.urgent ? 0 : Math.max(this.gapMs, failed ? 1500 : 0));
   }

@@ -11,7 +11,7 @@ import { OBJECT } from "../sync/changes";
 import { markOf } from "../sync/cuts";
 import { count, list, shorten } from "../ui/format";
 import { notify, warnIfUnsaved } from "../ui/notices";
-import { Dialog, Problem } from "../ui/parts";
+import { Awaited, Dialog, Problem } from "../ui/parts";
 import { nameOf } from "./authors";
 import { versionName, Warnings } from "./sending";
 
@@ -82,6 +82,7 @@ export function ReplyDialog({ space: { doc }, file, onClose }: { space: Workspac
   const doubt = useSignal("");
   // What a file changes depends on what its sender has sent before.
   const [typed, sender] = [useSignal(""), useSignal("")];
+  const isComparing = useSignal(true);
   const [tries, triedAs] = [useRef(0), useRef("")];
   const gist = useMemo(() => trial.value && gistOf(trial.value), [trial.value]);
   const fail = (error: unknown) => {
@@ -92,12 +93,15 @@ export function ReplyDialog({ space: { doc }, file, onClose }: { space: Workspac
   };
   const compare = async (from: string) => {
     const [own, asked] = [++tries.current, { base: base.value, from: from || UNNAMED, dry_run: true }];
+    isComparing.value = true;
     try {
       const reply = await client.post<Imported>(`${route}/imports`, { docx: (await bytes).data, ...asked });
       if (own === tries.current) [trial.value, triedAs.current, problem.value] = [reply, from, ""];
       return reply;
     } catch (error) {
       if (own === tries.current) fail(error);
+    } finally {
+      if (own === tries.current) isComparing.value = false;
     }
   };
   useEffect(() => {
@@ -155,6 +159,7 @@ export function ReplyDialog({ space: { doc }, file, onClose }: { space: Workspac
           </select>
         </label>
       )}
+      {(isComparing.value || typed.value !== sender.value) && <Awaited />}
       <Problem text={problem.value} />
       {trial.value ? (
         <Trial trial={trial.value} />

@@ -10,7 +10,7 @@ import type { Workspace } from "../pages/workspace";
 import { OBJECT } from "../sync/changes";
 import { count, shorten, when } from "../ui/format";
 import { notify, warnIfUnsaved } from "../ui/notices";
-import { Dialog, Problem } from "../ui/parts";
+import { Awaited, Dialog, Problem } from "../ui/parts";
 import { nameOf } from "./authors";
 import { beginsDeletedNote } from "./paragraphs";
 import { STRIPPED } from "./senders";
@@ -59,7 +59,7 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
     past ? use(past.version, past.text) : doc.onceSent((at) => use(at, doc.session.sent!));
   const [versions, since] = [useSignal<NamedVersion[]>([]), useSignal<string | undefined>(undefined)];
   const [trial, problem] = [useSignal<Exported | undefined>(undefined), useSignal("")];
-  const notes = useSignal<string[]>([]);
+  const notes = useSignal<string[] | undefined>(doc.isWord ? undefined : []);
   const fail = (error: unknown) => (problem.value = messageOf(error));
   const listVersions = async () => {
     versions.value = (await client.get<VersionList>(`${route}/versions`, { limit: 1000 })).versions;
@@ -76,7 +76,7 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
   useEffect(() => {
     listVersions().catch(fail);
     const findNotes = async (at: string, text: Text) => (notes.value = await deletedNotes(client, route, at, text));
-    if (doc.isWord) atShown(findNotes).catch(fail);
+    if (doc.isWord) atShown(findNotes).catch((error: unknown) => ((notes.value ??= []), fail(error)));
   }, [past]);
   useEffect(() => {
     const asked = since.value;
@@ -91,7 +91,7 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
   }, [since.value, past]);
   const going = comments.threads.value.filter(({ shared, detached }) => shared && (past || !detached));
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
-  const leftOut = notes.value.map(
+  const leftOut = (notes.value ?? []).map(
     (words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`,
   );
   const send = async (form: FormData) => {
@@ -150,10 +150,15 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
         </button>
       )}
       <div class="offers stack" tabIndex={0}>
-        {trial.value ? (
+        {trial.value && notes.value ? (
           <Warnings warnings={[...trial.value.warnings, ...leftOut.map((message) => ({ message }))]} />
         ) : (
-          !problem.value && <p class="muted">Checking…</p>
+          !problem.value && (
+            <p class="muted">
+              Checking…
+              <Awaited />
+            </p>
+          )
         )}
         <Problem text={problem.value} />
         {shared.length > 0 && (
