@@ -38,6 +38,7 @@ import { MEND } from "./markup/racing";
 import { rowKeys } from "./markup/tableRows";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
+import { paragraphs } from "./paragraphs";
 import { richPaste } from "./paste";
 import { pasteBack } from "./pasteBack";
 import { dispatchSteadily } from "./steady";
@@ -199,6 +200,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       shieldComposition(doc),
       shieldDrag(doc.session),
       page("Document text", doc),
+      paragraphs(doc),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(screen, update)),
       ViewPlugin.define(() => ({ destroy: () => (screen.mendOnPage = undefined) })),
