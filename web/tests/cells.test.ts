@@ -1,6 +1,7 @@
 // Several cells of a Markdown table at once.
 
 import { expect, test } from "vitest";
+import type { Doc } from "../src/api/types";
 import { World } from "./browser";
 import { openWord } from "./docx";
 
@@ -116,4 +117,31 @@ test("words that are pasted with a table stay in the one that they are put in, a
   await ana.paste(`${OIL}\n${RULE}\n${GAS}`);
   const joined = TEXT.replace(SETUP, `$&\n| Fuels: |  |  |\n${OIL}\n${GAS}\n| All net. |  |  |`);
   await world.agreeOn(`Top.\n${OIL}\n${RULE}\n${GAS}\n\n${joined}`, doc, [ana]);
+});
+
+test("Ctrl-Z of a new row leaves a colleague's words in a row, and redo gives all of it back", async () => {
+  const table = (row: string) =>
+    `| Item | Unit | Price |\n| --- | --- | --- |\n| Support | hour | $500 |\n${row}\n| Training | day | $900 |\n`;
+  const doc = await world.cluster.author("Ines").create("Hire", table("").replace("\n\n", "\n"));
+  const [ada, ben] = await Promise.all([world.open("Ada", 0, { doc }), world.open("Ben", 1, { doc })]);
+  await ada.place("$500");
+  await ada.press("Enter");
+  await ada.paste("Travel");
+  await ben.place("Travel");
+  await ben.press("Tab");
+  await ben.type("mile");
+  await world.agreeOn(table("| Travel | mile |  |"), doc, [ada, ben]);
+  const { client } = world.cluster.author("Ines");
+  const version = async () => (await client.get<Doc>(`/docs/${doc}`)).version;
+  for (const [keys, row] of [
+    ["Control+z", "|  | mile |  |"],
+    ["Control+z", "|  | mile |  |"],
+    ["Control+y", "|  | mile |  |"],
+    ["Control+y", "| Travel | mile |  |"],
+  ] as const) {
+    const before = await version();
+    await ada.press(keys);
+    await expect.poll(version).not.toBe(before);
+    await world.agreeOn(table(row), doc, [ada, ben]);
+  }
 });

@@ -92,5 +92,8 @@ test("an acronym is not the word that is spelt like it", async () => {
   expect(await replaced(text, "us", "the Company")).toBe(
     "Pay the Company in the US, UK or EU.\n\nTELL THE COMPANY NOW.\n\n| US |",
   );
+  expect(await replaced("Ship to the US.\n\nSEND IT TO US IN THE US.", "us", "the Company")).toBe(
+    "Ship to the US.\n\nSEND IT TO THE COMPANY IN THE US.",
+  );
   expect(await replaced("Ask the CEO.", "ceo", "director")).toBe("Ask the director.");
 });

@@ -262,3 +262,24 @@ test("Sign out asks nothing while the cluster has the open text", async () => {
   await ana.shows("Sign in to Retract");
   await expect.poll(() => ana.storage()).not.toContain("writing");
 });
+
+test("a version is not offered to be put back while the machines that saved it are only out of reach", async () => {
+  const [{ cluster }, doc] = [world, await create()];
+  const ana = await world.open("Ana", 0, { doc });
+  await world.agreeOn(await ana.text(), doc, []);
+  await cluster.kill(0);
+  await ana.place("notice.");
+  await ana.type(" Do so in writing.");
+  const typed = "Pay in 30 days.\n\nGive notice. Do so in writing.\n";
+  await world.agreeOn(typed, doc, [ana], [1, 2]);
+  await ana.saved();
+  await expect.poll(() => ana.records()).toEqual([]);
+  await Promise.all([cluster.kill(1), cluster.kill(2)]);
+  await cluster.restart(0);
+  await ana.button("Download my version").waitFor();
+  await ana.shows("They may be on machine1 and machine2", ".banner");
+  expect(await ana.button("Put my version back…").count()).toBe(0);
+  await Promise.all([cluster.restart(1), cluster.restart(2)]);
+  await world.agreeOn(typed, doc, [ana]);
+  await ana.saved();
+});

@@ -58,3 +58,15 @@ test("a sender who was not named at the import can be named in Send", async () =
   await inspect(ana, "late-sender");
   expect((await downloaded(ana))["word/document.xml"]).toContain("TheirTerms");
 });
+
+test("a second try at sending a redline still tracks the changes of the first", async () => {
+  const { doc, ana } = await openWord(world, { from: "Tern" });
+  const ben = world.cluster.author("Ben");
+  await ben.rewrite(doc, "Lengthen", [["30", "60"]]);
+  await ana.shows("60 days", ".cm-content");
+  await sentTo(ana, "Tern");
+  await ana.page.getByRole("dialog").waitFor({ state: "detached" });
+  await ben.rewrite(doc, "Mend", [["Signed by", "Sealed by"]]);
+  await ana.shows("Sealed by", ".cm-content");
+  expect(bodyOf(await sentTo(ana, "Tern"))).toMatch(/<w:ins [^]*?>60<[^]*<w:ins [^]*?>Sealed</);
+});

@@ -17,6 +17,11 @@ const TERMS = new Set(
   a an and any each of or the this`.split(/\s+/),
 );
 
+/** Everyday words that are also abbreviations, and that no article comes before. */
+const PLAIN = new Set("am as at be he in is it me no on or our so to us we who".split(" "));
+
+export const isPlainWord = (word: string) => PLAIN.has(word);
+
 const WORD = /\p{L}+/gu;
 /** As in running text, and not in an address or a file's name. */
 const SMALL_WORD = /(?<=^|[\s("“])\p{Ll}+(?=[.,;:)"”]*(?:\s|$))/gu;
@@ -58,7 +63,9 @@ function isConspicuous(match: Match): boolean {
 export function isAcronym(match: Match): boolean {
   const beside = wordsBeside(match);
   const isAmidCapitals = beside.length > 0 && !/\p{Ll}/u.test(beside.join());
-  return /^\p{Lu}{2,4}$/u.test(match.found) && !isTerm(match.found.toLowerCase()) && !isAmidCapitals;
+  const word = match.found.toLowerCase();
+  const isNoun = isPlainWord(word) && /(?<!\p{L})(?:the|an?)\s+$/iu.test(match.before);
+  return /^\p{Lu}{2,4}$/u.test(match.found) && !isTerm(word) && (isNoun || !isAmidCapitals);
 }
 
 /** Gives `words` capitals that differ from their own as those of a match do from `typed`. `text` is the document's. */

@@ -16,7 +16,7 @@ import { count } from "../ui/format";
 import { shownIn } from "../word/inline";
 import { dialect } from "./dialect";
 import { isInAddress, isWholeAt, isWrapped, markAround, readerPattern } from "./reading";
-import { casing, isAcronym } from "./capitals";
+import { casing, isAcronym, isPlainWord } from "./capitals";
 import { UNDER_HEADINGS } from "./markup/tables";
 import { editsFor, editsForPattern, matchAt } from "./replacing";
 
@@ -241,12 +241,12 @@ export class FindPanel implements Panel {
     this.say(`Replaced ${replaced}${rest.join("")}`);
   }
 
-  /** Whoever types a word in small letters, which the text has too, does not mean the acronym that is spelt like it. */
+  /** Whoever types a word in small letters, which the text has too or is an everyday one, does not mean the acronym that is spelt like it. */
   private withoutAcronyms(places: Found[]): Found[] {
     const { state } = this.view;
     const words = places.filter((place) => !isAcronym(matchAt(state, place)));
-    const isWord =
-      /\p{Ll}/u.test(this.words.value) && words.some(({ from, to }) => /\p{Ll}/u.test(state.sliceDoc(from, to)));
+    const isInText = words.some(({ from, to }) => /\p{Ll}/u.test(state.sliceDoc(from, to)));
+    const isWord = /\p{Ll}/u.test(this.words.value) && (isInText || isPlainWord(this.words.value.toLowerCase()));
     const isRecasing = this.words.value.toLowerCase() === this.replacement.value.toLowerCase();
     return isWord && !isRecasing && !this.pattern.checked ? words : places;
   }

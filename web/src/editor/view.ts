@@ -38,6 +38,7 @@ import { MEND } from "./markup/racing";
 import { rowKeys } from "./markup/tableRows";
 import { tableKeys } from "./markup/tables";
 import { mendStep } from "./markup/undoing";
+import { lentBars, mendRows } from "./markup/undoneRows";
 import { paragraphs } from "./paragraphs";
 import { richPaste } from "./paste";
 import { pasteBack } from "./pasteBack";
@@ -170,7 +171,10 @@ function mendSoon(view: EditorView, { onChange }: LiveDocument, step: object, ch
   let since = ChangeSet.empty(changes.newLength);
   const follow = (more: ChangeSet) => void (more !== changes && (since = since.compose(more)));
   onChange.add(follow);
-  queueMicrotask(() => onChange.delete(follow) && mendStep(view, step, changes, before, since));
+  queueMicrotask(() => {
+    if (!onChange.delete(follow)) return;
+    mendStep(view, step, changes, before, since.compose(mendRows(view, step, changes, before, since)));
+  });
 }
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
@@ -194,7 +198,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       doc.isWord
         ? [withinLimits, editing, pasting(doc)]
         : doc.isMarkdown
-          ? [richPaste, withinLimits, bordersAndPairing, composing]
+          ? [richPaste, withinLimits, bordersAndPairing, composing, lentBars]
           : withinLimits,
       ownUndo(doc),
       shieldComposition(doc),

@@ -154,20 +154,26 @@ function Withdrawn({ withdrawals }: { withdrawals: Withdrawals }) {
 
 const BEHIND =
   "The cluster is behind this browser: it lacks changes that it once had, as after a restore from a backup. Your version is kept here until you sign out. If a machine that has them returns, they come back by themselves.";
+const awaiting = (machines: string[]) =>
+  `This text lacks changes that you saw as saved. They may be on ${list(machines)}, which are out of reach, and then come back when one of those does. Do not make them again. Your version is kept here until you sign out.`;
 const SET_ASIDE =
   "The cluster is behind this browser: your latest edits were typed in text that it lacked, so they were not sent. Your version has them, and is kept here until you sign out.";
 
 function Behind({ doc, view, name, own }: { doc: LiveDocument; view?: EditorView; name: string; own: OwnVersion }) {
   const dialog = useSignal<"put back" | "discard" | undefined>(undefined);
   const [drop, close] = [() => doc.dropVersion(name), () => (dialog.value = undefined)];
+  // What is put back would stand twice once they return.
+  const away = own.hasTyping ? [] : doc.currency.unheard.value;
   return (
-    <Banner text={own.hasTyping ? SET_ASIDE : BEHIND}>
-      {view && !doc.readOnly.value && !doc.obstacle.value && (
+    <Banner text={own.hasTyping ? SET_ASIDE : away.length ? awaiting(away) : BEHIND}>
+      {view && !doc.readOnly.value && !doc.obstacle.value && !away.length && (
         <button onClick={() => (dialog.value = "put back")}>Put my version back…</button>
       )}
       <button onClick={() => download(own.title, own.text)}>Download my version</button>
       <button onClick={() => (dialog.value = "discard")}>Discard…</button>
-      {dialog.value === "put back" && <PutBack doc={doc} view={view!} own={own.text} done={drop} onClose={close} />}
+      {dialog.value === "put back" && !away.length && (
+        <PutBack doc={doc} view={view!} own={own.text} done={drop} onClose={close} />
+      )}
       {dialog.value === "discard" && (
         <Dialog title="Discard your version?" action="Discard" submit={drop} onClose={close}>
           <p>It may be the last copy of those changes. The document stays as the cluster has it.</p>

@@ -34,6 +34,15 @@ export function versionName({ name, to, from, created_ms }: NamedVersion): strin
   return name === "original" ? "the original" : `“${name}”`;
 }
 
+/**
+ * The version that a redline is against at first: the latest from the party of the last exchange, which they surely have.
+ * What was sent to them since was only downloaded, and may never have left. `versions` has the newest first.
+ */
+function lastKnown(versions: NamedVersion[]): NamedVersion | undefined {
+  const last = versions.find(({ to, from }) => to ?? from);
+  return (last?.to && versions.find(({ from }) => from === last.to)) || last;
+}
+
 export function Warnings({ warnings }: { warnings: Pick<FileWarning, "message">[] }) {
   return (
     <ul class="warnings" aria-label="Warnings">
@@ -64,7 +73,7 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
   const listVersions = async () => {
     versions.value = (await client.get<VersionList>(`${route}/versions`, { limit: 1000 })).versions;
     // The last exchange may be later than an earlier version.
-    since.value ??= (!past && versions.value.find(({ to, from }) => to ?? from)?.version) || "";
+    since.value ??= (!past && lastKnown(versions.value)?.version) || "";
   };
   const [party, named] = [useSignal(""), useSignal("")];
   const nameSender = async (from: string) => {
@@ -72,6 +81,7 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
     named.value = from;
     await listVersions();
   };
+  const base = versions.value.findLast(({ version }) => version === since.value);
   const sender = versions.value.at(-1)?.from;
   useEffect(() => {
     listVersions().catch(fail);
@@ -127,6 +137,12 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
           <option value="original">Redline against the original</option>
         </select>
       </label>
+      {base?.to && (
+        <p class="caution">
+          Changes that were already in that file are not tracked. If {shorten(base.to, 60)} never got it, choose an
+          earlier version.
+        </p>
+      )}
       {!doc.readOnly.value && (
         <label>
           To

@@ -8,7 +8,7 @@ import { cellsOf, rowAt, type TableRow } from "./tables";
 /** The line under the headings, and not a row with a dash for each value. */
 const RULE = /^(?=.*\|)(?=.*(?:--|\|-|-\|))[\s|:-]*$/;
 
-const lineEndOf = (doc: Text) => (doc.line(1).text.endsWith("\r") ? "\r\n" : "\n");
+export const lineEndOf = (doc: Text) => (doc.line(1).text.endsWith("\r") ? "\r\n" : "\n");
 export const isEmpty = (text: string) => /^[\s|]*$/.test(text);
 
 function rowOf(cells: string[], columns: number): string {
