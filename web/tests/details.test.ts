@@ -118,3 +118,17 @@ test("a pattern that is not valid says so", async () => {
   await ana.button("replace all").click();
   await ana.shows("not a valid pattern", ".cm-count");
 });
+
+test("a reader's page holds still while someone types at the start of a long paragraph above the window", async () => {
+  const words = Array.from({ length: 3000 }, (_, index) => `w${index}x`).join(" ");
+  const doc = await world.cluster.author("Ines").create("Hire", words);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.locator(".cm-scroller").evaluate((scroller) => (scroller.scrollTop = 1500));
+  await ana.place("w1000x");
+  await ana.page.evaluate(() => new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn))));
+  const before = await ana.point("w1000x");
+  await world.cluster.author("Ben").rewrite(doc, "Preface", [["w0x", `${"First of all. ".repeat(60)}w0x`]]);
+  await expect.poll(() => ana.text()).toContain("First of all");
+  // The words may wrap otherwise, by a line.
+  expect(Math.abs((await ana.point("w1000x")).y - before.y)).toBeLessThan(45);
+});

@@ -36,7 +36,7 @@ test.for(["\n", "\r\n"])("typing replaces just the words, with lines that end in
   }
 });
 
-test("so do a paste, an input method, and typing over a line that the keys have selected", async () => {
+test("so do a paste and an input method", async () => {
   const { doc, ana } = await open(TEXT);
   await tripleClick(ana, "Duties");
   await ana.paste("Terms");
@@ -47,10 +47,6 @@ test("so do a paste, an input method, and typing over a line that the keys have 
   await tools.send("Input.insertText", { text: "日本" });
   const text = TEXT.replace("Duties", "Terms").replace("The Hirer shall:", "日本");
   await world.agreeOn(text, doc, [ana]);
-  await ana.place("covered");
-  for (const keys of ["Home", "Shift+ArrowDown"]) await ana.press(keys);
-  await ana.type("(a) pay;");
-  await world.agreeOn(text.replace("be covered; and", "pay;"), doc, [ana]);
 });
 
 test("a paragraph that is cut and pasted takes its blank line along", async () => {

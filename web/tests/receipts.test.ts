@@ -217,3 +217,19 @@ test("a revert is made on a peer that refuses to skip its report", async () => {
   await ana.shows(/Took back 1 change by drafter[^]*1 place to read/, ".receipt");
   await expect.poll(() => ana.text()).toBe("Pay within 30 business days.");
 });
+
+test("a receipt counts a place that later typing makes", async () => {
+  const { cluster } = world;
+  const doc = await cluster.author("Ines").create("Hire", "Pay in 30 days.\n\nGive notice.\n");
+  const run = await cluster.author("drafter", "agent").rewrite(doc, "Terms", [["30", "60"]]);
+  const ben = await world.open("Ben", 1, { doc }, true);
+  await ben.place("60");
+  await ben.network.setDown(true);
+  await ben.type(" working");
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.button(/^Take back \d/).click();
+  await ana.shows("Nothing is left to settle", ".receipt");
+  await ben.network.setDown(false);
+  await ana.shows(/1 place to settle/i);
+  await ana.shows("1 place to read", ".receipt");
+});

@@ -241,3 +241,20 @@ test("reviewing-10: History names the clauses of a partial revert", async () => 
   await ana.page.getByRole("radio", { name: "History" }).check();
   await ana.shows("Clauses 1, 3\n", ".review li.card");
 });
+
+test("a sweep's second preview counts the accepted changes anew, and a reader is offered no sweep", async () => {
+  const { ana, ben } = await rewritten();
+  const sweeps = ana.page.url().replace(/#.*/, "#page=sweep&author=drafter");
+  await ana.page.goto(sweeps);
+  await ana.button("Preview").click();
+  await ana.button(/^Take back 1 run/).click({ trial: true });
+  await ben.button(/Favour the Owner/).click();
+  await ben.button("Accept this change").first().click();
+  await ben.shows("1 change that Ben accepted", ".confirm");
+  await ana.button("Preview").click();
+  await ana.shows("Spare the 1 change that someone has accepted");
+  const token = world.cluster.token("Rae", "person", "--read-only");
+  const rae = await world.open("Rae", 0, { page: "sweep", author: "drafter", token });
+  await rae.button("Preview").click();
+  await rae.shows("someone else has to take this back");
+});

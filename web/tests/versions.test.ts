@@ -122,3 +122,12 @@ test("Send gives the earlier version that is on screen, and says so", async () =
   await ana.button("Send").click();
   expect(await words()).toContain("60 days");
 });
+
+test("History calls the undo of a restore by that", async () => {
+  const { ana } = await lengthened();
+  await compare(ana, "60");
+  await ana.button("Restore it, reversing 1 difference").click();
+  await ana.button("Undo").click();
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  await ana.shows("Ana undid the revert of the changes since a version", ".panel-body");
+});

@@ -1,7 +1,7 @@
 // Whole paragraphs, as in a word processor. A triple click selects one with its end, so that a cut or a drag moves it whole.
 // Words that replace it stay a paragraph, of its style.
 
-import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
+import { EditorSelection, EditorState, type Extension, StateField, type Text, Transaction } from "@codemirror/state";
 import { EditorView, type MouseSelectionStyle } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
 import type { Stretch } from "./markup/read";
@@ -19,8 +19,19 @@ function unitAt(doc: Text, at: number, { isWord, isMarkdown }: Dialect): Stretch
   return { from, to: next > doc.lines ? doc.length : doc.line(next).from };
 }
 
+let isTriplePress = false;
+/** A triple click made the selection. One that was made by keys or a drag is replaced just as it shows. */
+const tripleClicked = StateField.define<boolean>({
+  create: () => false,
+  update(value, tr) {
+    if (tr.isUserEvent("select.pointer")) return isTriplePress;
+    return value && !tr.annotation(Transaction.userEvent) && (tr.docChanged || !tr.selection);
+  },
+});
+
 function tripleClick(view: EditorView, press: MouseEvent, dialect: Dialect): MouseSelectionStyle | null {
-  if (press.detail < 3 || press.button !== 0) return null;
+  isTriplePress = press.detail >= 3 && press.button === 0;
+  if (!isTriplePress) return null;
   const under = ({ clientX: x, clientY: y }: MouseEvent) => view.posAtCoords({ x, y }, false);
   let start = press.shiftKey ? view.state.selection.main.anchor : under(press);
   return {
@@ -34,10 +45,11 @@ function tripleClick(view: EditorView, press: MouseEvent, dialect: Dialect): Mou
   };
 }
 
-/** The selection without its last line ends, if it holds whole lines. */
-function wordsOfLines({ doc, selection: { main } }: EditorState): Stretch | undefined {
+/** The selection without its last line ends, if a triple click made it of whole lines. */
+function wordsOfLines(state: EditorState): Stretch | undefined {
+  const [{ doc }, { main }] = [state, state.selection];
   const isStart = (at: number) => /^\uFEFF?$/.test(doc.sliceString(doc.lineAt(at).from, at).slice(0, 2));
-  if (main.empty || !isStart(main.from) || !isStart(main.to)) return undefined;
+  if (!state.field(tripleClicked) || main.empty || !isStart(main.from) || !isStart(main.to)) return undefined;
   let last = doc.lineAt(main.to - 1);
   while (last.from > main.from && !last.text.trim()) last = doc.lineAt(last.from - 1);
   const to = last.from + last.text.replace(/\r$/, "").length;
@@ -66,6 +78,7 @@ function keepingLineEnds(tr: Transaction) {
 /** Its filter must be the first to run. */
 export function paragraphs(dialect: Dialect): Extension {
   return [
+    tripleClicked,
     EditorView.mouseSelectionStyle.of((view, press) => tripleClick(view, press, dialect)),
     EditorState.transactionFilter.of(keepingLineEnds),
     // An input method's change cannot be rewritten, so it is given the words alone.

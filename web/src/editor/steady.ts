@@ -8,6 +8,15 @@ export function topOfWindow(view: EditorView): number {
   return view.lineBlockAtHeight(view.scrollDOM.getBoundingClientRect().top - view.documentTop).from;
 }
 
+/** The first character in the window. Its line may begin far above. */
+function firstInWindow(view: EditorView): number {
+  const { top } = view.scrollDOM.getBoundingClientRect();
+  const line = view.lineBlockAtHeight(top - view.documentTop);
+  const isLong = top - view.documentTop - line.top > view.defaultLineHeight;
+  const point = { x: view.contentDOM.getBoundingClientRect().left, y: top + view.defaultLineHeight / 2 };
+  return isLong ? view.posAtCoords(point, false) : line.from;
+}
+
 /** Lines have fractional heights and browsers scroll by whole pixels, so padding makes up the difference. */
 function scrollExactly({ scrollDOM }: EditorView, by: number): void {
   const wanted = scrollDOM.scrollTop - (parseFloat(scrollDOM.style.paddingTop) || 0) + by;
@@ -28,7 +37,7 @@ export function dispatchSteadily(
   const { top, bottom } = view.scrollDOM.getBoundingClientRect();
   const caret = watched ? view.coordsAtPos(head) : null;
   const onCaret = caret !== null && caret.bottom > top && caret.top < bottom;
-  const at = onCaret ? head : topOfWindow(view);
+  const at = onCaret ? head : firstInWindow(view);
   const before = (spec.selection ?? changes.touchesRange(0, at)) && view.coordsAtPos(at);
   if (!before) return view.dispatch(spec);
   const moved = (onCaret ? spec.selection?.main.head : undefined) ?? changes.mapPos(at);

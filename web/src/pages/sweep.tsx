@@ -130,12 +130,13 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
   );
 }
 
-function Confirm(props: { sweep: Sweep; spared: number; busy: boolean; start: (reason: string) => void }) {
+function Confirm(props: { sweep: Sweep; spared: number; busy: boolean; start?: (reason: string) => void }) {
   const { sweep, spared, busy, start } = props;
   const { docs, unreachable, preview } = sweep;
   const reason = useSignal("");
   const where = unreachable.length ? ", on the peers that answered" : "";
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time{where}.</p>;
+  if (!start) return <p class="muted">You may only read, so someone else has to take this back.</p>;
   const total = (figure: (doc: SweptDoc) => number) => docs.reduce((sum, doc) => sum + figure(doc), 0);
   const lifts = total((doc) => doc.lifts.length);
   const kept = total((doc) => placesIn(doc).kept);
@@ -404,7 +405,12 @@ export function SweepPage({ account }: { account: Account }) {
         (id ? (
           <Progress sweep={shown} undoing={last.value === "undo"} act={act} />
         ) : (
-          <Confirm sweep={shown} spared={isSparing.value ? accepted.value : 0} busy={busy.value} start={start} />
+          <Confirm
+            sweep={shown}
+            spared={isSparing.value ? accepted.value : 0}
+            busy={busy.value}
+            start={account.me.read_only ? undefined : start}
+          />
         ))}
       {!!shown?.unreachable.length && (
         <p class="caution">

@@ -21,7 +21,7 @@ export function clausesOf(names: string[]): string {
 }
 
 export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
-  const clauses = runs.clauses.value.get(run.run)?.names ?? [];
+  const clauses = runs.clausesOf(run.run).value?.names ?? [];
   const working = runs.working.value.has(run.run);
   const state = {
     taken_back: "Taken back",

@@ -96,8 +96,17 @@ function isOvertaken(revert: Revert, all: Revert[]): boolean {
     later.undoes === revert.revert ||
     (later.whole && revert.whole && revert.runs.length > 0 && revert.runs.every((run) => later.runs.includes(run)));
   return all
-    .slice(0, all.indexOf(revert))
+    .slice(
+      0,
+      all.findIndex((it) => it.revert === revert.revert),
+    )
     .some((it) => !it.redundant && it.takes_back !== revert.takes_back && covers(it));
+}
+
+/** An undo does not say that what it undoes was a restore. */
+function isOfRestore({ restores, undoes }: Revert, all: Revert[]): boolean {
+  const undone = undoes ? all.find(({ revert }) => revert === undoes) : undefined;
+  return Boolean(restores) || (undone !== undefined && isOfRestore(undone, all));
 }
 
 function Entry({
@@ -170,7 +179,13 @@ export function History({ space }: { space: Workspace }) {
       {all?.length === 0 && <p class="empty">Nothing has been taken back in this document.</p>}
       <ul class="stack">
         {all?.map((revert) => (
-          <Entry key={revert.revert} space={space} revert={revert} all={all} sweeps={sweeps} />
+          <Entry
+            key={revert.revert}
+            space={space}
+            revert={{ ...revert, restores: isOfRestore(revert, all) }}
+            all={all}
+            sweeps={sweeps}
+          />
         ))}
       </ul>
       {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}

@@ -11,11 +11,12 @@ import { headline, lostChoice, takenBy } from "./wording";
 
 const MOST_LINES = 3;
 
-function summary(cards: Card[], { markedAny, awaitsReport }: Receipt): string {
+function summary(cards: Card[], { markedAny, awaitsReport }: Receipt, areOthers: boolean): string {
   if (awaitsReport) return "Looking for places to settle…";
   const { kept, check } = tally(cards);
   const parts = [kept && `${count(kept, "place")} kept`, check && `${count(check, "place")} to read`];
   if (cards.length) return `${list(parts.filter((part) => part !== 0))}:`;
+  if (areOthers) return "None of the places to settle is from this step.";
   return markedAny ? "No places are left to settle." : "Nothing is left to settle.";
 }
 
@@ -70,7 +71,7 @@ export function ReceiptCard({ review: { actions, places }, receipt }: { review: 
           That includes {count(acceptors.length, "change")} that {list(acceptors)} had accepted.
         </p>
       )}
-      {standing && <p>{summary(cards, receipt)}</p>}
+      {standing && <p>{summary(cards, receipt, listed.size > 0)}</p>}
       {standing && cards.length > 0 && <Lines lines={cards.map((each) => reasonsOf(each)[0]!.words)} />}
       <div class="row">
         <span class="grow muted">{facts.saved ? "Saved on two machines" : "On one machine only when it was made"}</span>

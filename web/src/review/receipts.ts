@@ -125,6 +125,12 @@ export class Receipts {
     this.doubt(others.filter((receipt) => this.isShown(receipt) || (!isOwn && mayRace(receipt))));
   }
 
+  /** Typing has made, changed or ended a place to settle, which the receipt on screen may count. */
+  placesChanged(): void {
+    const shown = this.followed.filter((receipt) => !("action" in receipt) && this.isShown(receipt));
+    if (shown.length) this.doubt(shown);
+  }
+
   private doubt(receipts: Receipt[]): void {
     for (const receipt of receipts) this.doubted.add(receipt);
     this.reading.poke(receipts.some((receipt) => this.isShown(receipt)));

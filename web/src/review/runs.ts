@@ -1,6 +1,6 @@
 // A document's runs and reverts, kept current.
 
-import { signal } from "@preact/signals";
+import { type Signal, signal } from "@preact/signals";
 import { path } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import type { AuthorKind, Redline, Revert, Run } from "../api/types";
@@ -63,8 +63,7 @@ export class Runs {
   readonly outsiders: Feed<Run>;
   readonly people: Feed<Run>;
   readonly reverts: Feed<Revert>;
-  /** The clauses that each run touches, for its card. */
-  readonly clauses = signal(new Map<string, { edits: number; names: string[] }>());
+  private readonly clauses = new Map<string, Signal<{ edits: number; names: string[] } | undefined>>();
   /** The runs that have lately begun or written. */
   readonly working = signal(new Set<string>());
   private readonly active = new Map<string, number>();
@@ -120,6 +119,12 @@ export class Runs {
     return this.all.find(({ run }) => run === id);
   }
 
+  /** The clauses that a run touches. Each run has a signal of its own, so that naming them draws only its card. */
+  clausesOf(run: string) {
+    if (!this.clauses.has(run)) this.clauses.set(run, signal());
+    return this.clauses.get(run)!;
+  }
+
   kindOf(run: string): AuthorKind | undefined {
     return this.kinds.get(run) ?? this.find(run)?.kind;
   }
@@ -150,12 +155,12 @@ export class Runs {
       const { run, edits, inserted, deleted, open, automatic } = info;
       // Every viewer would otherwise read the passages of every typist, all the time.
       if ((open && automatic) || isImport(info)) continue;
-      if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
+      if (this.clausesOf(run).value?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
       const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
       const names = [
         ...new Set(passages.flatMap(({ clause }) => (clause ? [clause.replace(/^(\d+)\.[\d.]+$/, "$1")] : []))),
       ];
-      this.clauses.value = new Map(this.clauses.value).set(run, { edits, names });
+      this.clausesOf(run).value = { edits, names };
     }
   }
 }
