@@ -86,6 +86,8 @@ test("wordui-13: each draft stays with its words, also when a colleague moves th
   expect(await field(ana, "Comment").inputValue()).toBe("Too short.");
   await ana.press("Control+Enter");
   await ana.shows("Too short.", ".said");
+  // The thread can show before the answer that ends its draft.
+  await expect.poll(() => ana.button("Comment").count()).toBe(1);
   // As slowly as a hand, so that a card which moved at the press would lose the click.
   await ana.button("Comment").click({ delay: 200 });
   await expect

@@ -8,7 +8,7 @@ import type { Outvoted, Passage, Report, Revert, RevertReply, Settlement, Tally 
 import type { LiveDocument } from "../sync/document";
 import { warn } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
-import type { Card } from "./spots";
+import { type Card, cardsOf, reasonsOf } from "./spots";
 import { lossOf } from "./wording";
 
 /** So many of this tab's steps are followed, since a lost race can be known much later. */
@@ -57,11 +57,17 @@ export type Receipt<About extends Taking | Settling = Taking | Settling> = About
   awaitsReport?: boolean;
 };
 
+/** What a receipt would say of each place. Only the list knows of words that were typed back. */
+function gistsOf(cards: Card[]): Set<string> {
+  return new Set(cards.map((card) => card.ids.join() + reasonsOf({ ...card, isTypedBack: false })[0]!.words));
+}
+
 export class Receipts {
   /** The two that are on screen. */
   readonly taking = signal<Receipt<Taking> | undefined>(undefined);
   readonly settling = signal<Receipt<Settling> | undefined>(undefined);
   private followed: Receipt[] = [];
+  private places = new Set<string>();
   private readonly doubted = new Set<Receipt>();
   /** A report that is on its way may be older than one that is asked for now. */
   private completing: Promise<unknown> = Promise.resolve();
@@ -125,10 +131,14 @@ export class Receipts {
     this.doubt(others.filter((receipt) => this.isShown(receipt) || (!isOwn && mayRace(receipt))));
   }
 
-  /** Typing has made, changed or ended a place to settle, which the receipt on screen may count. */
-  placesChanged(): void {
-    const shown = this.followed.filter((receipt) => !("action" in receipt) && this.isShown(receipt));
-    if (shown.length) this.doubt(shown);
+  /** Typing can make, change or end a place to settle. The receipt on screen is read again if it does not know of that. */
+  listed(cards: Card[]): void {
+    const [before, now] = [this.places, (this.places = gistsOf(cards))];
+    const receipt = this.followed.find((it) => !("action" in it) && this.isShown(it));
+    if (!receipt || receipt.awaitsReport) return;
+    const own = gistsOf(cardsOf(receipt.facts));
+    const isNews = (gist: string) => now.has(gist) !== before.has(gist) && now.has(gist) !== own.has(gist);
+    if ([...before, ...now].some(isNews)) this.doubt([receipt]);
   }
 
   private doubt(receipts: Receipt[]): void {

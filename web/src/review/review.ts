@@ -2,7 +2,7 @@
 
 import { type ChangeDesc, Compartment, EditorState, type Extension } from "@codemirror/state";
 import { Decoration, EditorView } from "@codemirror/view";
-import { batch, computed, signal } from "@preact/signals";
+import { batch, signal } from "@preact/signals";
 import { messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import type { Choice, Kept, Passage, Redline, Revert, RevertList, RevertReply, Run, RunAccepted } from "../api/types";
@@ -21,7 +21,7 @@ import { Places } from "./places";
 import { Reading } from "./reading";
 import type { Facts } from "./receipts";
 import { cardMarks, previewMarks, runMarks } from "./redline";
-import { type Card, cardsOf, cardsOnScreen, onScreen, reasonsOf } from "./spots";
+import { type Card, cardsOf, cardsOnScreen, onScreen } from "./spots";
 
 export const MODES = { now: "Now", redline: "Redline", after: "After revert" };
 export type Mode = keyof typeof MODES;
@@ -92,8 +92,7 @@ export class Review {
     this.doc.onMessage.add((message) => this.hear(message));
     this.doc.readOnly.subscribe(() => this.setAccess());
     this.places.start(view);
-    const places = computed(() => this.places.cards.value.map((card) => [card.ids, reasonsOf(card)[0]!.words]).join());
-    places.subscribe(() => this.actions.receipts.placesChanged());
+    this.places.cards.subscribe((cards) => this.actions.receipts.listed(cards));
   }
 
   stop(): void {
