@@ -44,7 +44,7 @@ pub(super) fn charge_survey(api: &Api, caller: &Caller) {
 
 pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {
     charge_survey(api, caller);
-    match api.core.request(Need::Survey(query), SURVEY_WAIT_MS).await? {
+    match api.core.request_for(&caller.0, Need::Survey(query), SURVEY_WAIT_MS).await? {
         Outcome::Surveyed(survey) => Ok(*survey),
         other => unreachable!("a survey ended in {other:?}"),
     }

@@ -4,6 +4,7 @@
 //! a call leaves for the outside world is carried out by the next flush, after the other tasks that were ready.
 //! So the edits of one turn of the loop share a frame per neighbour and one fsync, with no timer to wait for.
 
+use std::hash::BuildHasher;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
@@ -11,8 +12,10 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use retract_api::Code;
-use retract_sync::{Action, DocId, Error, Hindrance, Job, Need, Node, Outcome, Profile, Revocation, Ticket, Time};
-use rustc_hash::FxHashMap;
+use retract_sync::{
+    Action, DocId, Error, Hindrance, Job, Need, Node, Outcome, Owner, Profile, Revocation, Ticket, Time,
+};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::access::{Claims, Gate, Kind, proof_of};
 use crate::access_log::{AccessLog, Visit};
@@ -79,6 +82,10 @@ impl Future for Pending {
     }
 }
 
+fn owner(claims: &Claims) -> Owner {
+    Owner(FxBuildHasher.hash_one(&claims.author))
+}
+
 impl Core {
     pub fn new(node: Node, profile: Profile, gate: Gate, clock: Arc<dyn Clock>, host: impl Host + 'static) -> Self {
         gate.follow(&node);
@@ -133,7 +140,12 @@ impl Core {
 
     /// See [`Node::request_on`].
     pub fn request_on(&self, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
-        self.submit(None, need, wait_ms, own_copy)
+        self.submit(Owner::PEER, None, need, wait_ms, own_copy)
+    }
+
+    /// The same in a caller's turn. It goes on if their token is revoked.
+    pub(crate) fn request_for(&self, claims: &Claims, need: Need, wait_ms: u64) -> Pending {
+        self.submit(owner(claims), None, need, wait_ms, false)
     }
 
     /// The same for a caller, who is refused as soon as their token is revoked.
@@ -145,7 +157,7 @@ impl Core {
         own_copy: bool,
     ) -> Result<Result<Outcome, Error>, Failure> {
         self.recheck(claims)?;
-        let pending = self.submit(Some(claims.clone()), need, wait_ms, own_copy);
+        let pending = self.submit(owner(claims), Some(claims.clone()), need, wait_ms, own_copy);
         self.flush_if_hurried();
         let result = pending.await;
         if result.is_err() {
@@ -154,10 +166,10 @@ impl Core {
         Ok(result)
     }
 
-    fn submit(&self, claims: Option<Arc<Claims>>, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
+    fn submit(&self, owner: Owner, claims: Option<Arc<Claims>>, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
         let (answer, pending) = oneshot::channel();
         let mut state = self.state();
-        let ticket = state.node.request_on(self.now(), need, wait_ms, own_copy);
+        let ticket = state.node.request_on(self.now(), owner, need, wait_ms, own_copy);
         state.waiting.insert(ticket, Waiter { answer, claims });
         self.0.host.touch();
         Pending { answer: pending, ticket, abandoned: self.0.abandoned.clone() }

@@ -82,6 +82,9 @@ impl From<retract_sync::Error> for Failure {
                 return Self::new(Code::CutOff, format!("{error}; {advice}"))
                     .with(|it| it.pending = has_plan.then_some(true));
             }
+            Sync::TooManyQuestions => {
+                return Self::new(Code::RateLimited, error.to_string()).with(|it| it.retry_after_ms = Some(500));
+            }
             Sync::NoSuchDocument | Sync::NothingSelected => Code::NotFound,
             Sync::CatchingUp => Code::CatchingUp,
             Sync::MissingChanges(_) => Code::MissingChanges,

@@ -16,7 +16,7 @@ use crate::exchanges::Consulted;
 use crate::knowledge::Condition;
 use crate::replica::{Context, Replica};
 use crate::wire::{Quality, Stamp};
-use crate::{Action, DocId, Node, PeerId, Stage, Tenure};
+use crate::{Action, DocId, Node, Owner, PeerId, Stage, Tenure};
 
 const DOCUMENTS_PER_TURN: usize = 16;
 /// How many copies are looked at in one tick, to see whether they have caught up without being asked for.
@@ -146,6 +146,10 @@ impl Node {
     /// Takes the next step towards answering for a document that is in memory. Where this peer has no standing
     /// knowledge, only answers to questions asked after `asked` count.
     pub(crate) fn catch_up(&mut self, doc: DocId, asked: Stamp) -> CatchUp {
+        self.catch_up_for(Owner::PEER, doc, asked)
+    }
+
+    pub(crate) fn catch_up_for(&mut self, owner: Owner, doc: DocId, asked: Stamp) -> CatchUp {
         let replica = &self.docs[&doc];
         if replica.stays_caught_up() {
             return CatchUp::CaughtUp;
@@ -177,7 +181,7 @@ impl Node {
             // A copy that is damaged, or that its holder cannot read, still shows that the document exists.
             let exists = loaded.salvage.is_some() || loaded.answers.values().any(|answer| answer.quality.is_some());
             return if unreachable.is_empty() && !exists {
-                self.standing_without_copy(doc, after)
+                self.standing_without_copy(owner, doc, after)
             } else {
                 CatchUp::CutOff
             };
@@ -300,7 +304,7 @@ impl Node {
     }
 
     /// What it means that every peer asked has no copy.
-    fn standing_without_copy(&mut self, doc: DocId, after: Stamp) -> CatchUp {
+    fn standing_without_copy(&mut self, owner: Owner, doc: DocId, after: Stamp) -> CatchUp {
         // The search has a doubt if none of the machine's other lanes holds a document either.
         let is_lone_founder = self.roster.iter().all(|it| it.profile.machine == self.profile().machine)
             && (self.roster.len() > 1 || self.summaries().next().is_some());
@@ -313,7 +317,7 @@ impl Node {
         }
         // The ring does not lead to a copy that was saved in an outage, restored, or placed by an earlier release.
         let Some(found) = self.surveys.found(doc, after) else {
-            self.search(doc);
+            self.search_for(owner, doc);
             return CatchUp::Waiting;
         };
         if self.may_hide_a_document(&found.silent) { CatchUp::CutOff } else { CatchUp::Nowhere }

@@ -117,6 +117,15 @@ pub enum Outcome {
     Surveyed(Box<Survey>),
 }
 
+/// Whom a request is for. Where requests wait in line, their owners take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner(pub u64);
+
+impl Owner {
+    /// Of the peer's own work.
+    pub const PEER: Self = Self(0);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Writer {
     pub author: String,
@@ -216,6 +225,8 @@ pub enum Error {
     DiskFailed(String),
     #[error("this peer is overloaded: {0}")]
     Busy(&'static str),
+    #[error("the servers have more lists, searches and status calls to answer than they can; try again")]
+    TooManyQuestions,
     /// The request makes no sense here, such as pinning on a server.
     #[error("{0}")]
     Refused(&'static str),
@@ -433,4 +444,6 @@ pub struct Counters {
     pub spares_reused: u64,
     /// Documents received as a snapshot.
     pub transfers: u64,
+    /// Questions to all servers that came, tries to answer one, and answers that were taken or passed on.
+    pub survey_steps: u64,
 }

@@ -254,6 +254,7 @@ impl Node {
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
         self.review_woken_cases();
+        self.serve_survey_line();
         self.advance_woken();
         self.do_woken_chores();
         self.store_evidence();
@@ -448,10 +449,12 @@ impl Node {
                 }
                 Message::Alarms(notices) => self.on_alarms(from, notices),
                 Message::CompareAlarms { digest } => self.on_compare_alarms(from, digest),
-                Message::Survey { id, question } => self.on_survey(from, id, question),
-                Message::List { id, mut wanted, scope } => {
-                    wanted.filter.scope = scope;
-                    self.on_survey(from, id, Question::List(*wanted));
+                Message::Survey { id, question } => self.on_survey(from, id, question, None),
+                Message::Ask { id, mut question, scope, left_ms } => {
+                    if let Question::List(wanted) = &mut question {
+                        wanted.filter.scope = scope;
+                    }
+                    self.on_survey(from, id, question, Some(left_ms));
                 }
                 Message::RegisterParts(parts) => {
                     _ = self.links.open.entry(from).and_modify(|it| it.register_parts = parts)

@@ -193,6 +193,11 @@ impl Ring {
         self.machines
     }
 
+    /// How many servers it has.
+    pub(crate) fn size(&self) -> usize {
+        self.servers.len()
+    }
+
     pub(crate) fn has_machine_besides(&self, machine: &str) -> bool {
         let machine = hash_bytes(machine.as_bytes());
         self.seats.iter().any(|seat| seat.machine != machine)

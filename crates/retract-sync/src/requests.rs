@@ -10,7 +10,7 @@ use crate::catch_up::{CatchUp, Poll};
 use crate::knowledge::Round;
 use crate::replica::Replica;
 use crate::wire::Stamp;
-use crate::{Action, DocId, Error, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Ticket, Time};
+use crate::{Action, DocId, Error, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Owner, Ticket, Time};
 use crate::{RevertScope, Writer, attribute};
 
 const MAX_WAITING: usize = 500_000;
@@ -23,6 +23,7 @@ const CUT_OFF_MS: u64 = 250;
 
 pub(crate) struct Request {
     pub need: Need,
+    owner: Owner,
     started_ms: u64,
     /// When a copy was last seen crossing a slow link, or else `started_ms`.
     progress_ms: u64,
@@ -81,11 +82,11 @@ impl Node {
     /// Ends in an `Action::Done`. `wait_ms` bounds the wait for other peers' changes and confirmations; loading
     /// the document and the first catch-up have their own bounds. The document then stays open for two seconds.
     pub fn request(&mut self, now: Time, need: Need, wait_ms: u64) -> Ticket {
-        self.request_on(now, need, wait_ms, false)
+        self.request_on(now, Owner::PEER, need, wait_ms, false)
     }
 
     /// As [`Node::request`]. With `own_copy`, this peer's copy of the document will do although it has not caught up.
-    pub fn request_on(&mut self, now: Time, need: Need, wait_ms: u64, own_copy: bool) -> Ticket {
+    pub fn request_on(&mut self, now: Time, owner: Owner, need: Need, wait_ms: u64, own_copy: bool) -> Ticket {
         self.enter(now);
         self.requests.issued += 1;
         let (ticket, deadline) = (Ticket(self.requests.issued), now.steady_ms.saturating_add(wait_ms));
@@ -96,7 +97,7 @@ impl Node {
             Need::Saved { doc, change } if self.loaded(doc).is_some() && self.holds(doc, &change.into()) => {
                 self.with(doc, |replica, cx| replica.await_saved(cx, ticket, change.head(), deadline));
             }
-            Need::Survey(query) => self.start_survey(ticket, query, deadline),
+            Need::Survey(query) => self.start_survey(owner, ticket, query, deadline),
             need => {
                 let (started_ms, asked) = (now.steady_ms, self.stamp());
                 let opened = own_copy && need.doc().is_some_and(|doc| self.summary(doc).is_some());
@@ -104,6 +105,7 @@ impl Node {
                     ticket,
                     Request {
                         need,
+                        owner,
                         started_ms,
                         progress_ms: started_ms,
                         deadline,
@@ -122,12 +124,27 @@ impl Node {
     /// Drops a request that nobody waits for any more, if it has yet to take its last step. Says whether it did, and then
     /// no `Action::Done` follows.
     pub fn withdraw(&mut self, ticket: Ticket) -> bool {
-        let Some(request) = self.requests.waiting.remove(&ticket) else { return false };
+        let Some(request) = self.requests.waiting.remove(&ticket) else { return self.withdraw_from_survey(ticket) };
         self.requests.deadlines.remove(&(request.deadline, ticket));
-        if let Some(loaded) = request.need.doc().and_then(|doc| self.loaded_mut(doc)) {
-            loaded.waiters.remove(&ticket);
+        if let Some(doc) = request.need.doc()
+            && let Some(loaded) = self.loaded_mut(doc)
+            && loaded.waiters.remove(&ticket)
+            && loaded.waiters.is_empty()
+        {
+            self.call_off_search(doc);
         }
         true
+    }
+
+    /// Ends the requests that wait to learn whether a document exists.
+    pub(crate) fn refuse_openings(&mut self, doc: DocId, error: &Error) {
+        let waiters = self.loaded(doc).filter(|it| !it.document.is_created()).into_iter().flat_map(|it| &it.waiters);
+        let is_opening =
+            |it: &&Ticket| self.requests.waiting.get(it).is_some_and(|it| !matches!(it.need, Need::Create { .. }));
+        for ticket in Vec::from_iter(waiters.filter(is_opening).copied()) {
+            self.withdraw(ticket);
+            self.finish(ticket, Err(error.clone()));
+        }
     }
 
     pub(crate) fn finish(&mut self, ticket: Ticket, result: Result<Outcome, Error>) {
@@ -258,7 +275,7 @@ impl Node {
         if is_arriving {
             request.progress_ms = self.now.steady_ms;
         }
-        match self.catch_up(doc, request.asked) {
+        match self.catch_up_for(request.owner, doc, request.asked) {
             CatchUp::CaughtUp => Some(Ok(Outcome::Ready)),
             CatchUp::Nowhere if request.denied => Some(Err(Error::NoSuchDocument)),
             CatchUp::Nowhere => {

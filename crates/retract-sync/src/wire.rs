@@ -103,11 +103,14 @@ pub(crate) enum Message<'a> {
     Unmet(Unmet),
     /// Comes before each `AskRoster` and `AskRevocations` of a server that has a register: the parts of its digest.
     RegisterParts(Vec<u64>),
-    /// From level 3 on, a `Survey` for a list.
-    List {
+    /// From level 3 on, in place of `Survey`.
+    Ask {
         id: u64,
-        wanted: Box<Wanted>,
+        question: Question,
+        /// Of a list.
         scope: Box<Scope>,
+        /// How much longer its asker waits.
+        left_ms: u64,
     },
 }
 
@@ -334,7 +337,7 @@ pub(crate) struct Visitors {
     pub is_altered: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub from: PeerId,
     pub unreachable: Vec<PeerId>,

@@ -7,6 +7,7 @@ mod claims;
 mod clocks;
 mod dates;
 mod effects;
+mod floods;
 mod forgetful;
 mod healing;
 mod holders;

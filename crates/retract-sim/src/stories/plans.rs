@@ -36,7 +36,13 @@ fn a_guest_finishes_its_plan_although_the_holders_that_it_knew_have_left() {
                 document.planned(|it| it.set_attributes(&[(attribute::TITLE, "Lease")], &by, Some(key)))
             });
             let plan = Vec::from_iter(plan.unwrap().unwrap().change);
-            let ticket = node.request_on(now, Need::Agree { doc, key, plan, which: Try::First }, 1_000, true);
+            let ticket = node.request_on(
+                now,
+                retract_sync::Owner::PEER,
+                Need::Agree { doc, key, plan, which: Try::First },
+                1_000,
+                true,
+            );
             assert!(node.withdraw(ticket));
         });
         assert_eq!(open_plans(sim), 1);

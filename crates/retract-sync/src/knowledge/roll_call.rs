@@ -79,7 +79,7 @@ impl Node {
         let Some(link) = self.links.open.get_mut(&from).filter(|link| is_own && link.is_server()) else { return };
         if link.calls.receipt.as_ref().is_none_or(|(known, _)| *known < stamp) {
             link.calls.receipt = Some((stamp, lacking.into_iter().collect()));
-            self.send_due_reports();
+            self.send_due_statuses();
         }
     }
 

@@ -3,24 +3,40 @@
 //! The question floods over the ring's links, and each answer goes back the way the question came. So it needs no
 //! new connections. The result covers every saved document unless it names a server: one that was silent, that had a
 //! [`Doubt`], or that is on another ring, and so may know of servers that were not asked.
+//!
+//! A question waits in its asker's `line` until the cluster's `budget` has room for it. It carries its deadline, after which no
+//! peer passes it on or works on it.
 
+mod budget;
+mod delayed;
+mod line;
 mod page;
 mod report;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::budget::{Budget, price_us};
+use self::delayed::Delays;
+use self::line::Line;
 use self::page::{Answers, Gathered};
 pub(crate) use self::page::{Offer, Wanted};
 pub use self::page::{SURVEY_PAGE, Standing};
-use self::report::{Answering, Recipient, SURVEY_MS};
+use self::report::{Answering, SURVEY_MS};
+use crate::links::Link;
 use crate::member::Backups;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, Stamp};
-use crate::{DocId, Doubt, Error, Filter, Level, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
+use crate::{
+    DocId, Doubt, Error, Filter, Level, Member, Names, Node, Outcome, Owner, PeerId, Query, Status, Survey, Ticket,
+};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
+/// While answers are still coming, nothing seems to be lost.
+const LULL_MS: u64 = 250;
+/// If most answers take longer than this and a few round trips, the servers are short of time.
+const SLOW_MS: u64 = 250;
 /// Rosters that differ are soon the same.
 const OTHER_RING_REPEAT_MS: u64 = 200;
 /// A peer that its neighbours cannot reach may still answer by another way, so it gets this long.
@@ -38,6 +54,12 @@ enum Asker {
     Client(Ticket),
     Search(DocId),
     Visitors(PeerId),
+}
+
+impl Asker {
+    fn ticket(self) -> Option<Ticket> {
+        if let Self::Client(ticket) = self { Some(ticket) } else { None }
+    }
 }
 
 /// Where the whole cluster says that a document is, or who has visited a server.
@@ -64,11 +86,19 @@ struct Heard {
 /// A survey that this peer began.
 struct Inquiry {
     question: Question,
+    /// The clients who still wait for it.
+    tickets: Vec<Ticket>,
     round: u8,
     ids: Vec<u64>,
     started_ms: u64,
     asked_ms: u64,
+    /// When a server last answered for the first time.
+    heard_ms: u64,
     wait_ms: u64,
+    /// It has a place in the budget's window until most servers have answered. A few silent ones say nothing of the load.
+    is_in_window: bool,
+    /// Those that have answered, and are not still searching.
+    served: BTreeSet<PeerId>,
     /// The rings that this peer has been on meanwhile. All their servers are in `unheard` or `heard`.
     epochs: Vec<Epoch>,
     unheard: BTreeSet<PeerId>,
@@ -111,13 +141,23 @@ impl Doubt {
 #[derive(Default)]
 pub(crate) struct Surveys {
     pub answering: Answering,
+    budget: Budget,
+    line: Line,
+    delays: Delays,
     inquiries: BTreeMap<Asker, Inquiry>,
+    /// The inquiries by their IDs, and by their tickets.
+    askers: BTreeMap<u64, Asker>,
+    clients: BTreeMap<Ticket, Asker>,
     found: BTreeMap<Asker, Found>,
 }
 
 impl Surveys {
     pub fn is_busy(&self) -> bool {
-        !self.inquiries.is_empty() || self.answering.is_busy()
+        !self.inquiries.is_empty() || !self.line.is_empty() || self.delays.is_busy()
+    }
+
+    fn awaits_answers(&self, id: u64) -> bool {
+        self.askers.contains_key(&id) || self.answering.is_relaying(id)
     }
 
     /// The result of a search that began after `after`.
@@ -132,7 +172,7 @@ impl Surveys {
 }
 
 impl Node {
-    pub(crate) fn start_survey(&mut self, ticket: Ticket, query: Query, deadline: u64) {
+    pub(crate) fn start_survey(&mut self, owner: Owner, ticket: Ticket, query: Query, deadline: u64) {
         let question = match query {
             // With no roster yet, it has nobody to name as missing.
             Query::Documents(_) if !self.is_ready() => return self.finish(ticket, Err(Error::CatchingUp)),
@@ -143,22 +183,26 @@ impl Node {
             query => Question::Client(query),
         };
         let wait_ms = deadline - self.now.steady_ms + 3 * self.slowest_round_trip_ms();
-        self.inquire(Asker::Client(ticket), question, wait_ms.min(SURVEY_MS), 1);
+        self.ask_in_turn(owner, Asker::Client(ticket), question, wait_ms.min(SURVEY_MS));
     }
 
     /// Asks every server whether it holds the document, unless that is being done. Its waiters are woken at the end.
     pub(crate) fn search(&mut self, doc: DocId) {
-        self.inquire_once(Asker::Search(doc), Question::WhoHolds(doc));
+        self.search_for(Owner::PEER, doc);
+    }
+
+    pub(crate) fn search_for(&mut self, owner: Owner, doc: DocId) {
+        self.inquire_once(owner, Asker::Search(doc), Question::WhoHolds(doc));
     }
 
     /// The same for the visitors that they have stored of this server.
     pub(crate) fn search_visitors(&mut self, server: PeerId) {
-        self.inquire_once(Asker::Visitors(server), Question::WhoVisits(server));
+        self.inquire_once(Owner::PEER, Asker::Visitors(server), Question::WhoVisits(server));
     }
 
-    fn inquire_once(&mut self, asker: Asker, question: Question) {
-        if !self.surveys.inquiries.contains_key(&asker) {
-            self.inquire(asker, question, SEARCH_MS, 1);
+    fn inquire_once(&mut self, owner: Owner, asker: Asker, question: Question) {
+        if !self.surveys.inquiries.contains_key(&asker) && !self.surveys.line.has(asker) {
+            self.ask_in_turn(owner, asker, question, SEARCH_MS);
         }
     }
 
@@ -167,14 +211,20 @@ impl Node {
         servers.map(|(peer, _)| self.round_trip_ms(*peer)).max().unwrap_or(0)
     }
 
-    fn inquire(&mut self, asker: Asker, question: Question, wait_ms: u64, round: u8) {
+    fn inquire(&mut self, asker: Asker, tickets: Vec<Ticket>, question: Question, wait_ms: u64, round: u8) {
+        self.surveys.clients.extend(tickets.iter().map(|ticket| (*ticket, asker)));
+        self.surveys.budget.taken += 1;
         let inquiry = Inquiry {
             question: question.clone(),
+            tickets,
             round,
             ids: Vec::new(),
             started_ms: self.now.steady_ms,
             asked_ms: self.now.steady_ms,
+            heard_ms: self.now.steady_ms,
             wait_ms,
+            is_in_window: true,
+            served: BTreeSet::new(),
             epochs: Vec::new(),
             unheard: BTreeSet::from([self.me]),
             awaited: BTreeSet::from([self.me]),
@@ -193,7 +243,7 @@ impl Node {
         };
         self.surveys.inquiries.insert(asker, inquiry);
         self.follow_ring(asker);
-        self.answer_survey(Recipient::Here(asker), question);
+        self.answer_survey(self.surveys.inquiries[&asker].ids[0], question);
     }
 
     /// On a ring that is new to the inquiry, asks all its servers.
@@ -215,9 +265,13 @@ impl Node {
         let (id, targets) = (self.random(), self.flood_targets());
         let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
         inquiry.ids.push(id);
-        inquiry.asked_ms = self.now.steady_ms;
-        let question = inquiry.question.clone();
-        let message = self.survey_message(id, question);
+        let (now_ms, question) = (self.now.steady_ms, inquiry.question.clone());
+        inquiry.asked_ms = now_ms;
+        let left_ms = (inquiry.started_ms + inquiry.wait_ms).saturating_sub(now_ms);
+        self.surveys.askers.insert(id, asker);
+        self.surveys.answering.note_seen(id, now_ms);
+        self.surveys.budget.pay_for_own(now_ms, price_us(&question, self.docs.len()), self.ring.size());
+        let message = self.survey_message(id, question, left_ms);
         targets.into_iter().for_each(|peer| self.pass_on_question(peer, &message));
     }
 
@@ -226,13 +280,15 @@ impl Node {
         filter.scope.closed = filter.scope.caller.iter().flat_map(|who| self.register().closed_to(who)).collect();
     }
 
-    fn survey_message(&self, id: u64, question: Question) -> Message<'static> {
-        match question {
-            Question::List(mut wanted) if self.cluster_level() >= Level::THIRD => {
-                Message::List { id, scope: std::mem::take(&mut wanted.filter.scope), wanted: wanted.into() }
-            }
-            question => Message::Survey { id, question },
+    fn survey_message(&self, id: u64, mut question: Question, left_ms: u64) -> Message<'static> {
+        if self.cluster_level() < Level::THIRD {
+            return Message::Survey { id, question };
         }
+        let scope = match &mut question {
+            Question::List(wanted) => std::mem::take(&mut wanted.filter.scope),
+            _ => Box::default(),
+        };
+        Message::Ask { id, question, scope, left_ms }
     }
 
     fn pass_on_question(&mut self, peer: PeerId, question: &Message) {
@@ -245,8 +301,22 @@ impl Node {
         self.links.open.entry(peer).and_modify(|link| link.wanted_ms = self.now.steady_ms);
     }
 
-    fn inquiry_of(&self, id: u64) -> Option<Asker> {
-        self.surveys.inquiries.iter().find(|(_, inquiry)| inquiry.ids.contains(&id)).map(|(asker, _)| *asker)
+    fn leave_window(&mut self, asker: Asker, is_served: bool) {
+        let Some(inquiry) = self.surveys.inquiries.get_mut(&asker).filter(|it| it.is_in_window) else { return };
+        inquiry.is_in_window = false;
+        let waited_ms = self.now.steady_ms - inquiry.started_ms;
+        // The latest round trips include the very queues that are to be noticed.
+        let shortest_ms = |link: &Link| link.round_trip_ms.unwrap_or(0).min(link.delay_ms);
+        let is_slow = waited_ms > SLOW_MS + 4 * self.links.open.values().map(shortest_ms).max().unwrap_or(0);
+        self.surveys.budget.leave((is_slow || is_served).then_some(is_slow), self.ring.size());
+    }
+
+    fn take_inquiry(&mut self, asker: Asker) -> Option<Inquiry> {
+        self.leave_window(asker, false);
+        let inquiry = self.surveys.inquiries.remove(&asker)?;
+        inquiry.ids.iter().for_each(|id| _ = self.surveys.askers.remove(id));
+        inquiry.tickets.iter().for_each(|ticket| _ = self.surveys.clients.remove(ticket));
+        Some(inquiry)
     }
 
     fn take_report(&mut self, asker: Asker, report: Report) {
@@ -263,7 +333,10 @@ impl Node {
             return;
         }
         inquiry.heard.insert(from, Heard { doubt, epoch });
-        inquiry.unheard.remove(&from);
+        if inquiry.unheard.remove(&from) {
+            inquiry.heard_ms = self.now.steady_ms;
+        }
+        inquiry.served.extend((doubt != Some(Doubt::ReadingDisk)).then_some(from));
         for peer in report.unreachable.iter().chain([&from]).filter(|peer| **peer == from || **peer != self.me) {
             inquiry.awaited.remove(peer);
         }
@@ -277,7 +350,11 @@ impl Node {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
         }
-        if inquiry.unheard.is_empty() && !self.expects_more(asker) {
+        let has_heard_all = inquiry.unheard.is_empty();
+        if 2 * inquiry.served.len() > inquiry.heard.len() + inquiry.awaited.len() {
+            self.leave_window(asker, true);
+        }
+        if has_heard_all && !self.expects_more(asker) {
             self.end_survey(asker);
         }
     }
@@ -290,15 +367,14 @@ impl Node {
     }
 
     fn end_survey(&mut self, asker: Asker) {
-        let Some(mut inquiry) = self.surveys.inquiries.remove(&asker) else { return };
-        inquiry.ids.iter().for_each(|id| self.surveys.answering.ignore(*id, self.me, self.now.steady_ms));
+        let Some(mut inquiry) = self.take_inquiry(asker) else { return };
         let mut doubts: BTreeMap<PeerId, Doubt> = inquiry.doubts().collect();
         // A founder whose disk was put back to its first start cannot tell itself from a new one.
         let is_alone = (!inquiry.has_documents && !self.has_company()) || !self.has_found_its_cluster();
         if inquiry.question.is_about_documents() && is_alone {
             doubts.entry(self.me).or_insert(Doubt::Alone);
         }
-        let Asker::Client(ticket) = asker else {
+        if asker.ticket().is_none() {
             let (unmet, laptops) = (inquiry.unmet.iter().map(|(peer, _)| *peer).collect(), inquiry.laptops);
             let mut found = Found { ended_ms: self.now.steady_ms, unmet, laptops, ..inquiry.found };
             found.silent.extend(inquiry.unheard.into_iter().chain(doubts.into_keys()));
@@ -308,7 +384,7 @@ impl Node {
                 _ => self.advance_all_requests(),
             }
             return;
-        };
+        }
         let (mut documents, mut resume, mut is_disputed) = (Vec::new(), None, false);
         if let Question::List(wanted) = &mut inquiry.question {
             let silent = inquiry.unheard.iter().chain(doubts.keys()).copied().collect();
@@ -353,9 +429,11 @@ impl Node {
         let is_by_author = matches!(&inquiry.question, Question::List(wanted) if wanted.filter.author.is_some());
         let is_outdated = is_by_author && survey.silent.is_empty() && inquiry.loss != self.roster.latest_asked();
         if has_old_counts || is_outdated || (resume.is_some() && inquiry.round < MOST_ROUNDS) {
-            return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
+            return self.inquire(asker, inquiry.tickets, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
         }
-        self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));
+        for (survey, ticket) in std::iter::repeat_n(Box::new(survey), inquiry.tickets.len()).zip(inquiry.tickets) {
+            self.finish(ticket, Ok(Outcome::Surveyed(survey)));
+        }
     }
 
     /// Whether the other servers have all that was saved with these. What is saved is on two machines, but the second
@@ -376,17 +454,23 @@ impl Node {
         let now_ms = self.now.steady_ms;
         self.surveys.answering.expire(now_ms);
         self.surveys.found.retain(|_, found| now_ms - found.ended_ms < FOUND_MS);
+        self.surveys.line.expire(now_ms);
         self.send_due_reports();
+        let slow_ms = self.slowest_round_trip_ms();
         for asker in self.surveys.inquiries.keys().copied().collect::<Vec<_>>() {
             self.follow_ring(asker);
-            let (inquiry, slow_ms) = (&self.surveys.inquiries[&asker], self.slowest_round_trip_ms());
+            let Some(inquiry) = self.surveys.inquiries.get(&asker) else { continue };
             let waited_ms = now_ms - inquiry.started_ms;
             let only_stragglers =
                 inquiry.awaited.is_empty() && (waited_ms >= STRAGGLER_MS || inquiry.unheard.is_empty());
             let other_ring = inquiry.doubts().any(|(_, doubt)| doubt == Doubt::OtherRoster);
+            let is_repeat_due = match now_ms - inquiry.asked_ms {
+                since_ms if other_ring => since_ms >= slow_ms + OTHER_RING_REPEAT_MS,
+                since_ms => since_ms >= slow_ms + REPEAT_MS && now_ms - inquiry.heard_ms >= LULL_MS,
+            };
             if (only_stragglers && !self.expects_more(asker)) || waited_ms >= inquiry.wait_ms {
                 self.end_survey(asker);
-            } else if now_ms - inquiry.asked_ms >= slow_ms + if other_ring { OTHER_RING_REPEAT_MS } else { REPEAT_MS } {
+            } else if is_repeat_due && self.surveys.budget.may_ask(now_ms) {
                 self.flood_survey(asker);
             }
         }

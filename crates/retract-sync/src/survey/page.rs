@@ -90,7 +90,7 @@ fn overrules(objection: Recency, listed: Recency) -> bool {
 }
 
 /// One peer's answer.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offer {
     listed: Vec<(DocId, Listing, Standing)>,
     objections: Vec<(DocId, Recency, PeerId)>,

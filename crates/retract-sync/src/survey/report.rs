@@ -2,26 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::Asker;
+use super::budget::price_us;
 use super::page::{FirstPages, Offer, Sieve, Wanted};
-use super::search::{Search, Shortlist};
+use super::search::Shortlist;
 use crate::contacts::Reach;
 use crate::replica::Replica;
 use crate::wire::{Message, Question, Report, Stamp};
 use crate::{DocId, Doubt, Filter, Names, Node, PeerId, Query, Summary, Time};
 
-const MAX_RELAYS: usize = 10_000;
+const MAX_RELAYS: usize = 20_000;
 /// How long a survey can be under way, on slow links too.
 pub(super) const SURVEY_MS: u64 = 12_000;
-/// How long a status waits for the receipts of homes that are in reach, besides the time that they travel.
-const ROLL_CALL_MS: u64 = 1_000;
-/// An answer that takes longer is announced, so that its peer is not taken for a dead one.
-const PROMPT_MS: u64 = 20;
+/// How long its ID is remembered, so that a late echo does not start it again. The budget bounds their number.
+const SEEN_MS: u64 = 3 * SURVEY_MS;
 
 /// A survey that passed through this peer.
 struct Relay {
     back: PeerId,
-    since_ms: u64,
+    /// When its asker stops waiting.
+    until_ms: u64,
     /// For a list.
     sieve: Option<Sieve>,
     /// How many answers to a list have come from each peer.
@@ -31,12 +30,6 @@ struct Relay {
     passed: BTreeSet<(PeerId, Option<Doubt>)>,
 }
 
-impl Relay {
-    fn new(back: PeerId, since_ms: u64, sieve: Option<Sieve>) -> Self {
-        Self { back, since_ms, sieve, taken: BTreeMap::new(), passed: BTreeSet::new() }
-    }
-}
-
 /// A sifted answer is whole only with all that came before it. After a gap, the rest wait for the question's repeat.
 fn is_next(taken: &mut u32, number: Option<u32>) -> bool {
     let is_next = number.is_none_or(|number| number == *taken);
@@ -44,55 +37,36 @@ fn is_next(taken: &mut u32, number: Option<u32>) -> bool {
     is_next
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Recipient {
-    Here(Asker),
-    Relay(u64),
-}
-
-/// An answer that waits for this peer's disk to be read, for a search, or for a roll call.
-struct Delayed {
-    to: Recipient,
-    question: Question,
-    asked: Stamp,
-    since_ms: u64,
-    is_announced: bool,
-    needs_search: bool,
-}
-
-impl Delayed {
-    fn sought(&self) -> Option<&Wanted> {
-        if let (Question::List(wanted), true) = (&self.question, self.needs_search) { Some(wanted) } else { None }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Answering {
     relays: BTreeMap<u64, Relay>,
-    delayed: Vec<Delayed>,
+    seen: BTreeSet<u64>,
+    /// The same, oldest first, with when they came.
+    seen_in_order: VecDeque<(u64, u64)>,
     /// Copies that were dropped lately, and when. Their new homes may have answered a survey before they had them.
     handed_on: VecDeque<(u64, DocId, Summary)>,
     first_pages: FirstPages,
-    /// One goes on at a time, for all who have asked the same.
-    pub(super) search: Option<Search>,
 }
 
 impl Answering {
-    pub fn is_busy(&self) -> bool {
-        !self.delayed.is_empty()
+    pub(super) fn is_relaying(&self, id: u64) -> bool {
+        self.relays.contains_key(&id)
     }
 
     pub fn remember_handed_on(&mut self, now_ms: u64, doc: DocId, summary: Summary) {
         self.handed_on.push_back((now_ms, doc, summary));
     }
 
-    /// Echoes of a question are still to come, and must not start it again.
-    pub(super) fn ignore(&mut self, id: u64, me: PeerId, now_ms: u64) {
-        self.relays.insert(id, Relay::new(me, now_ms, None));
+    pub(super) fn note_seen(&mut self, id: u64, now_ms: u64) {
+        self.seen.insert(id);
+        self.seen_in_order.push_back((now_ms, id));
     }
 
     pub(super) fn expire(&mut self, now_ms: u64) {
-        self.relays.retain(|_, relay| now_ms - relay.since_ms < SURVEY_MS / 2);
+        self.relays.retain(|_, relay| now_ms < relay.until_ms);
+        while let Some((_, id)) = self.seen_in_order.pop_front_if(|(since_ms, _)| now_ms - *since_ms >= SEEN_MS) {
+            self.seen.remove(&id);
+        }
         while self.handed_on.pop_front_if(|(since_ms, ..)| now_ms - *since_ms >= SURVEY_MS).is_some() {}
     }
 }
@@ -102,15 +76,26 @@ impl Question {
     pub(super) fn is_about_documents(&self) -> bool {
         matches!(self, Self::List(_) | Self::WhoHolds(_) | Self::Client(Query::Status))
     }
+
+    pub(super) fn is_status(&self) -> bool {
+        matches!(self, Self::Client(Query::Status))
+    }
 }
 
 impl Node {
-    pub(crate) fn on_survey(&mut self, from: PeerId, id: u64, mut question: Question) {
+    /// `left_ms` is how much longer its asker was going to wait when it was sent. Earlier levels do not say.
+    pub(crate) fn on_survey(&mut self, from: PeerId, id: u64, mut question: Question, left_ms: Option<u64>) {
+        self.counters.survey_steps += 1;
         if matches!(question, Question::Client(Query::AcceptLoss(_))) && !self.links.is_server(from) {
             return;
         }
-        let relays = &self.surveys.answering.relays;
-        if relays.contains_key(&id) || self.inquiry_of(id).is_some() || relays.len() >= MAX_RELAYS {
+        let (now_ms, answering) = (self.now.steady_ms, &self.surveys.answering);
+        let left_ms = left_ms.unwrap_or(SURVEY_MS / 2).min(SURVEY_MS).saturating_sub(self.round_trip_ms(from) / 2);
+        if left_ms == 0
+            || answering.seen.contains(&id)
+            || answering.relays.len() >= MAX_RELAYS
+            || !self.surveys.budget.pay_for_another(now_ms, price_us(&question, self.docs.len()))
+        {
             return;
         }
         let mut sieve = None;
@@ -122,100 +107,25 @@ impl Node {
             }
             sieve = Some(Sieve::new(wanted));
         }
-        self.surveys.answering.relays.insert(id, Relay::new(from, self.now.steady_ms, sieve));
-        let message = self.survey_message(id, question.clone());
+        let (taken, passed) = Default::default();
+        let relay = Relay { back: from, until_ms: now_ms + left_ms, sieve, taken, passed };
+        self.surveys.answering.relays.insert(id, relay);
+        self.surveys.answering.note_seen(id, now_ms);
+        let message = self.survey_message(id, question.clone(), left_ms);
         for peer in self.flood_targets_after(from) {
             self.pass_on_question(peer, &message);
         }
         self.keep_for_answers(from);
-        self.answer_survey(Recipient::Relay(id), question);
+        self.answer_survey(id, question);
     }
 
-    pub(super) fn answer_survey(&mut self, to: Recipient, question: Question) {
-        let delayed = Delayed {
-            to,
-            question,
-            asked: self.stamp(),
-            since_ms: self.now.steady_ms,
-            is_announced: false,
-            needs_search: false,
-        };
-        self.try_to_answer(delayed);
-    }
-
-    pub(crate) fn send_due_reports(&mut self) {
-        for delayed in std::mem::take(&mut self.surveys.answering.delayed) {
-            self.try_to_answer(delayed);
-        }
-    }
-
-    fn try_to_answer(&mut self, mut delayed: Delayed) {
-        let waited_ms = self.now.steady_ms - delayed.since_ms;
-        let (mut delay, mut offer) = (self.reason_to_delay(&delayed, waited_ms), None);
-        let is_to_announce = waited_ms >= PROMPT_MS && !delayed.is_announced;
-        if let Question::List(wanted) = &delayed.question
-            && (delay.is_none() || is_to_announce)
-        {
-            offer = if delayed.needs_search { None } else { self.try_to_offer(wanted) };
-            delayed.needs_search = offer.is_none() && delay.is_none();
-            delay = delay.or(delayed.needs_search.then_some(Doubt::ReadingDisk));
-        }
-        if delayed.needs_search {
-            self.resume_soon();
-        }
-        if delay.is_none() || is_to_announce {
-            delayed.is_announced = true;
-            let report = self.report(&delayed.question, delayed.asked, delay, offer);
-            match delayed.to {
-                Recipient::Here(asker) => self.take_report(asker, report),
-                Recipient::Relay(id) => self.pass_back(id, report),
-            }
-        }
-        if delay.is_some() && waited_ms < SURVEY_MS / 2 {
-            self.surveys.answering.delayed.push(delayed);
-        }
-    }
-
-    pub(crate) fn go_on_searching(&mut self) {
-        let Answering { search, delayed, .. } = &mut self.surveys.answering;
-        let (search, first) = (search.take(), delayed.iter().find_map(Delayed::sought));
-        let mut search = match (search, first) {
-            (Some(search), _) if delayed.iter().any(|it| it.sought() == Some(&search.wanted)) => search,
-            (_, Some(wanted)) => {
-                let wanted = wanted.clone();
-                let restarted_ms = self.note_page(&wanted);
-                self.begin_search(wanted, restarted_ms)
-            }
-            (_, None) => return self.agenda.census.refiled = None,
-        };
-        self.search_slice(&mut search);
-        let is_done = search.is_done;
-        for delayed in self.surveys.answering.delayed.iter_mut().filter(|_| is_done) {
-            delayed.needs_search &= delayed.sought() != Some(&search.wanted);
-        }
-        self.surveys.answering.search = Some(search);
-        if is_done {
-            self.send_due_reports();
-            self.surveys.answering.search = None;
-        }
-        self.resume_soon();
-    }
-
-    fn reason_to_delay(&mut self, delayed: &Delayed, waited_ms: u64) -> Option<Doubt> {
-        if !delayed.question.is_about_documents() || self.own_entry().is_laptop() {
-            return None;
-        }
-        let is_mending = matches!(&delayed.question, Question::List(wanted) if self.may_be_mending(&wanted.filter));
-        if !self.has_read_its_disk() || is_mending {
-            return Some(Doubt::ReadingDisk);
-        }
-        let is_status = matches!(delayed.question, Question::Client(Query::Status));
-        let is_patient = waited_ms < ROLL_CALL_MS + self.slowest_round_trip_ms();
-        (is_status && (self.call_roll(delayed.asked) || self.has_unstored_marks()) && is_patient)
-            .then_some(Doubt::CountingCopies)
-    }
-
-    fn report(&mut self, question: &Question, asked: Stamp, delay: Option<Doubt>, offer: Option<Offer>) -> Report {
+    pub(super) fn report(
+        &mut self,
+        question: &Question,
+        asked: Stamp,
+        delay: Option<Doubt>,
+        offer: Option<Offer>,
+    ) -> Report {
         self.refresh_summaries();
         let doubt = match question {
             _ if !question.is_about_documents() => None,
@@ -266,7 +176,7 @@ impl Node {
     }
 
     /// Whether a damaged copy that the list may need is neither whole again nor known to be a loss.
-    fn may_be_mending(&self, filter: &Filter) -> bool {
+    pub(super) fn may_be_mending(&self, filter: &Filter) -> bool {
         let mut undecided = self.knowledge.damage.iter().filter(|(doc, it)| !it.is_loss && filter.takes_id(**doc));
         undecided
             .any(|(doc, _)| filter.author.is_some() || (self.summary(*doc).is_none() && self.may_list(filter, *doc)))
@@ -297,13 +207,13 @@ impl Node {
         troubled.filter(|doc| self.summary(*doc).is_none() && self.has_lost_changes(*doc)).any(may_be_listed)
     }
 
-    fn note_page(&mut self, wanted: &Wanted) -> Option<u64> {
+    pub(super) fn note_page(&mut self, wanted: &Wanted) -> Option<u64> {
         let started = Time { steady_ms: self.started_ms, unix_ms: self.clocks.started.unix_ms };
         self.surveys.answering.first_pages.note(&wanted.filter, started, self.now)
     }
 
     /// `None` if it takes a search.
-    fn try_to_offer(&mut self, wanted: &Wanted) -> Option<Offer> {
+    pub(super) fn try_to_offer(&mut self, wanted: &Wanted) -> Option<Offer> {
         self.refresh_summaries();
         let restarted_ms = self.note_page(wanted);
         let offer = self.shortlists(wanted, restarted_ms).find_map(|Shortlist { mut docs, floor }| {
@@ -329,15 +239,21 @@ impl Node {
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {
-        let asker = self.inquiry_of(id);
+        let asker = self.surveys.askers.get(&id).copied();
         let taken = match asker {
             _ if !self.links.is_server(from) => None,
             Some(asker) => self.surveys.inquiries.get_mut(&asker).map(|it| it.taken.entry((id, from)).or_default()),
             None => self.surveys.answering.relays.get_mut(&id).map(|it| it.taken.entry(from).or_default()),
         };
-        match asker {
-            _ if !taken.is_some_and(|taken| is_next(taken, number)) => {}
-            Some(asker) => self.take_report(asker, report),
+        if taken.is_some_and(|taken| is_next(taken, number)) {
+            self.deliver(id, report);
+        }
+    }
+
+    pub(super) fn deliver(&mut self, id: u64, report: Report) {
+        self.counters.survey_steps += 1;
+        match self.surveys.askers.get(&id) {
+            Some(&asker) => self.take_report(asker, report),
             None => self.pass_back(id, report),
         }
     }

@@ -31,7 +31,7 @@ impl Node {
     pub(super) fn shortlists(&self, wanted: &Wanted, restarted_ms: Option<u64>) -> impl Iterator<Item = Shortlist> {
         let (census, size) = (&self.agenda.census, wanted.filter.page_size());
         let is_own = |it: &&Search| it.is_done && (&it.wanted, it.restarted_ms) == (wanted, restarted_ms);
-        let searched = self.surveys.answering.search.as_ref().filter(is_own).map(|Search { found, .. }| Shortlist {
+        let searched = self.surveys.delays.search.as_ref().filter(is_own).map(|Search { found, .. }| Shortlist {
             docs: found.iter().map(|(_, doc)| doc).chain(census.refiled.iter().flatten()).copied().collect(),
             floor: found.first().copied().filter(|_| found.len() == size),
         });

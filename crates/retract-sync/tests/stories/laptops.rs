@@ -275,7 +275,7 @@ fn an_offline_laptop_gives_the_passages_of_a_closed_run_only_if_it_has_every_edi
     let (mut cluster, doc) = office();
     let passages = |cluster: &mut Cluster, run| {
         let now = cluster.now();
-        let ticket = cluster.node("laptop").request_on(now, Need::Passages { doc, run }, 3_000, true);
+        let ticket = cluster.node("laptop").request_on(now, Owner::PEER, Need::Passages { doc, run }, 3_000, true);
         cluster.pass(4_000);
         cluster.result("laptop", ticket).unwrap()
     };

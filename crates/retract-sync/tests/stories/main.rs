@@ -24,6 +24,7 @@ mod old_copies;
 mod panics;
 mod provenance;
 mod pulling;
+mod questions;
 mod rebuilds;
 mod regressions;
 mod returning;
