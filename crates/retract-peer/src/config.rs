@@ -100,8 +100,6 @@ pub enum StartError {
     NoListen,
     #[error("--cores is from 1 to {MAX_LANES}, and a laptop uses one")]
     TooManyCores,
-    #[error("{0} should hold a number from 1 to {MAX_LANES}; give --cores")]
-    Cores(PathBuf),
     #[error(
         "another number of cores has documents copied within the folder, which needs {needed_mib} MiB free; \
          make room, or keep --cores {before}"

@@ -31,26 +31,20 @@ pub fn lane_dirs(dir: &Path) -> impl Iterator<Item = (usize, PathBuf)> {
     (0..MAX_LANES).map(move |lane| (lane, lane_dir(dir, lane))).filter(is_there)
 }
 
-/// How many cores the folder was last started with, or `None` if it is new.
-pub fn stored_cores(dir: &Path) -> Result<Option<usize>, StartError> {
-    match fs::read_to_string(dir.join(CORES)) {
-        Ok(text) => match text.trim().parse() {
-            Ok(cores @ 1..=MAX_LANES) => Ok(Some(cores)),
-            _ => Err(StartError::Cores(dir.join(CORES))),
-        },
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(StartError::Cores(dir.join(CORES))),
-        Err(_) => {
-            let blobs = Folder::read_only(dir).and_then(|folder| retract_store::read_blobs(&folder));
-            let stored = StoredLanes::of(&blobs.unwrap_or_default());
-            Ok(stored.has_run.then(|| stored.listed.len().max(1)))
-        }
-    }
+/// How many cores the folder was last started with, or `None` if it is new. The roster tells if the file does not.
+pub fn stored_cores(dir: &Path) -> Option<usize> {
+    let written = fs::read_to_string(dir.join(CORES)).ok().and_then(|text| text.trim().parse().ok());
+    written.filter(|cores| (1..=MAX_LANES).contains(cores)).or_else(|| {
+        let blobs = Folder::read_only(dir).and_then(|folder| retract_store::read_blobs(&folder));
+        let stored = StoredLanes::of(&blobs.unwrap_or_default());
+        stored.has_run.then(|| stored.listed.len().max(1))
+    })
 }
 
 /// Call it with the folder locked. A change of the number has documents copied between lanes, which needs room.
 pub(crate) fn store_cores(dir: &Path, cores: usize) -> Result<(), StartError> {
     let in_folder = |cause: io::Error| StartError::Store(dir.into(), cause.into());
-    let before = stored_cores(dir).unwrap_or(None);
+    let before = stored_cores(dir);
     if before.unwrap_or(1) == cores {
         return Ok(());
     }

@@ -128,7 +128,7 @@ impl Settings {
         let credential = Credential::load(&required(self.key.clone(), "key")?);
         let is_server = credential.as_ref().is_ok_and(|it| it.laptop_token().is_none());
         let available = if is_server { std::thread::available_parallelism().map_or(1, usize::from) } else { 1 };
-        let (cores, usable_cores) = (self.cores(available)?, self.usable_cores(available));
+        let (cores, usable_cores) = (self.cores(available), self.usable_cores(available));
         let tuning = self.tuning(cores)?;
         let newest = self.pretend_level.map_or(Level::NEWEST, |level| Level(level.get()));
         let level = self.max_level.map_or(newest, |most| newest.min(Level(most.get())));
@@ -179,10 +179,9 @@ impl Settings {
         if has_own_computer { available.min(MAX_LANES) } else { 1 }
     }
 
-    fn cores(&self, available: usize) -> Result<usize> {
-        let stored =
-            self.dir.as_deref().filter(|_| self.cores.is_none()).map(retract_peer::stored_cores).transpose()?;
-        Ok(self.cores.or(stored.flatten()).unwrap_or(self.usable_cores(available)))
+    fn cores(&self, available: usize) -> usize {
+        let stored = || self.dir.as_deref().and_then(retract_peer::stored_cores);
+        self.cores.or_else(stored).unwrap_or(self.usable_cores(available))
     }
 
     fn tuning(&self, cores: usize) -> Result<Tuning> {
@@ -211,7 +210,7 @@ fn only_a_new_folder_of_a_server_with_its_own_computer_takes_the_cores_that_ther
     let dir = tempfile::tempdir().unwrap();
     let cores = |flags: &str, available| {
         let settings = Settings { dir: Some(dir.path().into()), ..toml::from_str(flags).unwrap() };
-        settings.cores(available).unwrap()
+        settings.cores(available)
     };
     let server = "listen = '0.0.0.0:7300'\nadvertise = 'london-1:7300'";
     assert_eq!([6, 64].map(|available| cores(server, available)), [6, 16]);

@@ -190,7 +190,7 @@ async fn sessions_type_on_while_their_documents_change_lanes() {
 async fn a_folder_remembers_its_cores_and_loses_a_lane_that_has_left_with_nothing() {
     let mut cluster = Cluster::with_cores(&[3, 1, 1]).await;
     let dir = cluster.peers[0].dir.clone();
-    assert_eq!(retract_peer::stored_cores(&dir).unwrap(), Some(3));
+    assert_eq!(retract_peer::stored_cores(&dir), Some(3));
     restart_with(&mut cluster, 0, "--cores", 2).await;
     settled(&cluster, &[2, 1, 1], 0).await;
     let has_left = || StoredLanes::of(&read_blobs(&Folder::read_only(&dir.join("lanes/2")).unwrap()).unwrap()).has_left;
@@ -204,7 +204,11 @@ async fn a_folder_remembers_its_cores_and_loses_a_lane_that_has_left_with_nothin
     cluster.set_flag(0, "--cores", "17");
     cluster.spawn(0);
     assert!(!cluster.end_of(0).await.success() && cluster.log(0).contains("--cores is from 1 to 16"));
-    assert_eq!(retract_peer::stored_cores(&dir).unwrap(), Some(3));
+    assert_eq!(retract_peer::stored_cores(&dir), Some(3));
+    for damaged in [&b"s\n"[..], b"\xb3\n", b"0\n", b""] {
+        std::fs::write(dir.join("cores"), damaged).unwrap();
+        assert_eq!(retract_peer::stored_cores(&dir), Some(3), "{damaged:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
