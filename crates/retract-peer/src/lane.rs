@@ -134,6 +134,7 @@ impl Process {
         };
         let mut node = Node::new(clock.now(), settings, recovered);
         node.set_cores(config.cores);
+        node.join_only(self.lanes.get(0).and_then(|first| first.shell.peek(Node::cluster)));
         config.credential.notary().into_iter().for_each(|notary| node.set_notary(notary));
         let (disk, completions) = Disk::start(store, folder, self.metrics.commits.clone());
         let is_server = node.profile().owner.is_none();

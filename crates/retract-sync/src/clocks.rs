@@ -261,7 +261,8 @@ impl Node {
         let voters = Vec::from_iter(told.filter(&mut is_first));
         let silent = self.contacts.adjacent.iter().copied().filter(is_first).count();
         let knew = self.clocks.time_at(0).is_some();
-        if let Some(offset_ms) = self.clocks.vote(&voters, silent) {
+        // A peer of this machine reads the same wall clock, so it can only pass on a time that it has kept.
+        if let Some(offset_ms) = self.clocks.vote(&voters, silent).filter(|_| is_kept || !voters.is_empty()) {
             (self.clocks.learnt, self.clocks.is_settled) = (Some((offset_ms, self.clocks.skipped_ms)), true);
         }
         self.date_what_waited(knew);

@@ -163,7 +163,7 @@ impl Node {
     /// The present round trip to the peer. Without a link to it, the shortest to any server: if that is long, this peer
     /// is far from them all, but one far neighbour must not make it slow to give a dead one up.
     pub fn round_trip_ms(&self, peer: PeerId) -> u64 {
-        let servers = self.links.open.values().filter(|link| link.is_server());
+        let servers = self.links.open.values().filter(|link| link.is_server() && !link.is_beside);
         let shortest = || servers.map(|link| link.delay_ms).min().unwrap_or(0);
         self.links.open.get(&peer).map_or_else(shortest, |link| link.delay_ms)
     }

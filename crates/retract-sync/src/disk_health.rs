@@ -23,6 +23,14 @@ impl Node {
         self.enter(now);
         self.gossip.hasten_store();
         self.follow_roster();
+        self.probe_disk();
+    }
+
+    /// A commit that stores nothing, and that is timed like any other.
+    fn probe_disk(&mut self) {
+        self.disk.appended += 1;
+        let probe = Request::PutMemo { name: Default::default(), bytes: Vec::new(), ticket: self.disk.appended };
+        self.actions.push_back(Action::Disk(probe));
     }
 
     pub(crate) fn on_disk_synced(&mut self, through: u64) {
@@ -39,11 +47,9 @@ impl Node {
         } else if self.disk.loads > 0 {
             self.disk.loading_ms += since_last_tick_ms.min(LONGEST_TICK_MS);
             if self.disk.loading_ms >= PROBE_MS {
-                // A load may only be queued behind other jobs, so it takes a commit to tell. This one stores nothing.
-                (self.disk.loading_ms, self.disk.appended) = (0, self.disk.appended + 1);
-                let probe =
-                    Request::PutMemo { name: Default::default(), bytes: Vec::new(), ticket: self.disk.appended };
-                self.actions.push_back(Action::Disk(probe));
+                // A load may only be queued behind other jobs, so it takes a commit to tell.
+                self.disk.loading_ms = 0;
+                self.probe_disk();
             }
         }
     }

@@ -94,6 +94,11 @@ impl Node {
         self.roster.cluster
     }
 
+    /// For a lane, which belongs to its first lane's cluster, whoever else answers. Call it before any event.
+    pub fn join_only(&mut self, cluster: Option<ClusterId>) {
+        self.gossip.only_cluster = cluster;
+    }
+
     pub(crate) fn review_gathering(&mut self) {
         let (own, backups) = (self.own_entry(), self.own_entry().backups());
         if !backups.is_gathering {
@@ -192,7 +197,8 @@ impl Node {
 
     /// Never for a laptop, so that its offline work reaches a cluster that was restored and founded anew.
     pub(crate) fn is_other_cluster(&self, theirs: Option<ClusterId>) -> bool {
-        self.cluster().zip(theirs).is_some_and(|(own, theirs)| own != theirs) && !self.own_entry().is_laptop()
+        let own = self.cluster().or(self.gossip.only_cluster);
+        own.zip(theirs).is_some_and(|(own, theirs)| own != theirs) && !self.own_entry().is_laptop()
     }
 
     /// A link's first frame has its sender's entry, which is read only to name it.

@@ -31,6 +31,8 @@ pub(crate) struct Gossip {
     pub joined: bool,
     /// See [`Node::set_cores`].
     pub cores: Option<usize>,
+    /// See [`Node::join_only`].
+    pub only_cluster: Option<crate::ClusterId>,
     pub identity: Identity,
     pub gathering: Gathering,
     /// See [`Node::outdated_by`].
@@ -135,6 +137,11 @@ impl Node {
     pub(crate) fn has_company(&self) -> bool {
         let own_machine = &self.own_entry().profile.machine;
         self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop())
+    }
+
+    /// Whether the peer is on this machine. Such a one shares its clock and its absences, and so is a witness of neither.
+    pub(crate) fn is_beside(&self, peer: PeerId) -> bool {
+        self.member(peer).is_some_and(|it| it.profile.machine == self.profile().machine)
     }
 
     /// It knows no other machine, but was told to join one. So its cluster is new, or its disk is from when it was.

@@ -63,6 +63,8 @@ pub enum Mismatch {
     OtherIsOutdated(Level),
     #[error("the laptop has reached format level {0}, and the server has not; finish upgrading the servers")]
     LaptopIsAhead(Level),
+    #[error("the other peer belongs to another cluster")]
+    OtherCluster,
 }
 
 impl Node {
@@ -100,8 +102,8 @@ impl Node {
         self.enter(now);
         let is_server = *from == Credential::Server;
         if is_server && self.is_other_cluster(theirs.cluster) {
-            // Its first frame names it, and ends the link.
-            return Ok(());
+            // Its first frame names it, and ends the link. A lane that has yet to join would be taken in by then.
+            return self.cluster().map(drop).ok_or(Mismatch::OtherCluster);
         }
         self.hear_level(is_server, theirs.level)?;
         match self.roster.level {

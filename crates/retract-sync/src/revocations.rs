@@ -260,18 +260,23 @@ impl Node {
     /// On a large ring a partition can leave a server among others that it has no reason to dial. Says whether it dials any.
     fn try_strangers(&mut self) -> bool {
         let Revocations { returning, strangers, .. } = &self.gossip.revocations;
-        let is_alone = returning.as_ref().is_some_and(|(_, heard)| heard.is_empty());
+        let is_alone = returning.as_ref().is_some_and(|(_, heard)| self.are_all_beside(heard));
         if !is_alone || strangers.is_some() || !self.gossip.joined || self.own_entry().is_laptop() {
             return false;
         }
         let (neighbours, office) = (self.neighbours(), &self.profile().office);
-        let is_stranger = |it: &&Member| !it.is_laptop() && it.id() != self.me && !neighbours.contains(&it.id());
+        let is_stranger = |it: &&Member| !it.is_laptop() && !self.is_beside(it.id()) && !neighbours.contains(&it.id());
         let mut others = Vec::from_iter(self.members().filter(is_stranger));
         // Its own office is the likeliest to be in reach.
         others.sort_by_key(|it| (it.profile.office != *office, it.id().0 ^ self.me.0));
         let strangers = Vec::from_iter(others.into_iter().take(MAX_STRANGERS).map(Member::id));
         strangers.iter().for_each(|peer| self.want(*peer));
         !self.gossip.revocations.strangers.insert(strangers).is_empty()
+    }
+
+    /// The peers of this machine were away with it, so they know no better.
+    fn are_all_beside(&self, peers: &BTreeSet<PeerId>) -> bool {
+        peers.iter().all(|peer| self.is_beside(*peer))
     }
 
     fn has_heard_all(&self) -> bool {
@@ -281,7 +286,7 @@ impl Node {
     fn has_heard(&self, since_ms: u64, heard: &BTreeSet<PeerId>) -> bool {
         let Revocations { is_relinking, questions, strangers, .. } = &self.gossip.revocations;
         let is_early = self.now.steady_ms - since_ms < self.tuning.patience_ms;
-        if heard.is_empty() && self.may_be_far_away(since_ms) {
+        if self.are_all_beside(heard) && self.may_be_far_away(since_ms) {
             return false;
         }
         let is_seeking = is_early || self.contacts.is_trying_seeds(self.now.steady_ms, self.tuning.patience_ms);
@@ -370,8 +375,9 @@ impl Node {
         // This comes before any edit on a new link, so the end of a partition shows a revoked token nothing new. A peer
         // that has fewer was away, and must not hold up this one's clients unless this one was too.
         let is_answered =
-            |peer: &PeerId| self.links.is_server(*peer) && !self.gossip.revocations.questions.contains_key(peer);
-        let was_away = !self.links.open.keys().any(is_answered) || self.is_returning();
+            |peer: &&PeerId| self.links.is_server(**peer) && !self.gossip.revocations.questions.contains_key(peer);
+        let was_away =
+            self.links.open.keys().filter(is_answered).all(|peer| self.is_beside(*peer)) || self.is_returning();
         let (own_digest, own_count) = self.own_revocations();
         let has_more = (count >= own_count || (was_away && count > 0)) && digest != own_digest;
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
