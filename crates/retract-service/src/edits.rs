@@ -160,13 +160,20 @@ async fn answer(
             }
             reply(handle, outcome, asked, wait).await?
         }
-        Done::Nothing { version, hunks } => Reply::ok(EditReply {
+        Done::Nothing { version, hunks: Some(hunks) } => Reply::ok(EditReply {
             version: version.to_string(),
-            saved: hunks.is_none(),
-            changed: hunks.as_ref().is_some_and(|hunks| !hunks.is_empty()),
-            hunks,
+            changed: !hunks.is_empty(),
+            hunks: Some(hunks),
             ..EditReply::default()
         })?,
+        Done::Nothing { version, hunks: None } => {
+            // The text reads as was asked for only because of these, so its writer relies on them.
+            let mut saved = true;
+            for head in handle.read(|document| Ok(document.head_ids(&version)?)).await? {
+                saved = saved && handle.saved(head, wait).await?;
+            }
+            Reply::written(saved, EditReply { version: version.to_string(), saved, ..EditReply::default() })?
+        }
     };
     Ok(Reply(status, EditReply { restyled, warnings, matches, skipped, ..receipt }))
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::local::Lv;
-use crate::{Change, Document, Error, Hash, Head, Version};
+use crate::{Change, ChangeId, Document, Error, Hash, Head, Version};
 
 /// The changes that another replica lacks, parents first. Stays valid while the same `Document` value grows.
 #[derive(Clone, Debug)]
@@ -45,6 +45,11 @@ impl Document {
     pub fn includes(&self, outer: &Version, inner: &Version) -> Result<bool, Error> {
         let (outer, inner) = (self.history.find_version(outer)?, self.history.find_version(inner)?);
         Ok(inner.iter().all(|&change| self.history.graph.reaches(&outer, change)))
+    }
+
+    /// The full names of a version's newest changes.
+    pub fn head_ids(&self, version: &Version) -> Result<Vec<ChangeId>, Error> {
+        Ok(self.history.find_version(version)?.into_iter().map(|change| self.history.id(change)).collect())
     }
 
     /// How many operations this replica holds. Grows with every change.
