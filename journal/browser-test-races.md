@@ -37,3 +37,23 @@ The 520 edits each wait for the one before, so that failure is only the sum of t
 - When the whole machine stands still for over 2.5 s, a tab rightly hangs up, and "a typist is never without a socket" fails. That was seen at a load of 450, in separate clusters at the same second, and not with their folders in memory.
 - If a peer stalls in the first 200 ms of a revert, the tab asks another, and says truly that the outcome is not known. Two tests of refusals expect "Nothing was changed".
 - With the browser's processor slowed threefold at that load, three long tests ran out of their two minutes. That run was not finished.
+
+## Real clicks again, and two more races
+
+The scripted press hid [a fault of the editor](bugs/editor-buttons-that-were-about-to-move.md), and is gone. The settings that widen races are now in `web/tests/provoking.ts`.
+Effects needed no more work: `ui/timing.ts` runs those of Preact and of its signals in the task that draws, and whole runs with `LATE_MS=400` found none that is late.
+
+**Interception that never began.** With a slowed browser, a test waited in vain for a revert's response, although the page had made the revert. Playwright had seen none of that page's calls.
+If `page.route` is turned on just as the service worker takes a busy page over, Chromium intercepts nothing, for good. Thirteen places could fail so. Three tries on the sign-in page,
+which is light, did not show it. On a document's page:
+
+| Interception begins | Pages on which it never worked |
+| --- | --- |
+| Once the page says Saved | 6 of 21 |
+| Before the page loads | 0 of 23 |
+| With no service worker | 0 of 12 |
+| **Once a call has passed through the service worker** | 0 of 126 |
+
+The last changes least, and is `Tab.route`. The linter refuses `page.route`.
+
+**A draft's card** can outlast the arrival of its thread, so a test found two buttons. It now waits for the card to go.

@@ -13,6 +13,11 @@ export default typescript.config(
           selector: "[name=/^(innerHTML|outerHTML|insertAdjacentHTML|dangerouslySetInnerHTML)$/]",
           message: "Users' text must stay text: build elements instead.",
         },
+        {
+          selector:
+            "MemberExpression[property.name='route'][object.property.name='page'][object.object.type!='ThisExpression']",
+          message: "Use Tab.route, which does not race the service worker.",
+        },
       ],
     },
   },

@@ -203,6 +203,16 @@ export class Tab {
     return this.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
   }
 
+  /**
+   * Intercepts the page's calls. If that begins just as the service worker takes the page over, Chromium intercepts none,
+   * for good. So it waits until a call has gone that way.
+   */
+  async route(...[url, handler]: Parameters<Page["route"]>): Promise<void> {
+    await expect.poll(() => this.page.evaluate(() => navigator.serviceWorker.controller !== null)).toBe(true);
+    await this.page.evaluate(() => fetch("v1/health").then(Boolean, Boolean));
+    await this.page.route(url, handler);
+  }
+
   /** All that the site has in the browser's storage. */
   async storage(): Promise<string> {
     return JSON.stringify(await this.page.context().storageState({ indexedDB: true }));

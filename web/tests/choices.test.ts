@@ -67,7 +67,7 @@ test("the original for all deletes no words that the preview did not show", asyn
   const ana = await world.open("Ana", 0, { doc, run });
   await ana.button("Original").click();
   await ana.button("Take back 5 changes").waitFor();
-  await ana.page.route("**/reverts", async (route) => {
+  await ana.route("**/reverts", async (route) => {
     if (!(route.request().postDataJSON() as { dry_run?: boolean }).dry_run)
       await ben.rewrite(doc, "Later", [
         ["eight percent", "five percent"],

@@ -25,7 +25,7 @@ async function drafting(pairs: [string, string][]) {
 }
 
 /** The list stays as it is from now on, as it does for a moment after each edit. */
-const freezeList = ({ page }: Tab) => page.route(/\/passages(\?|$)/, () => undefined);
+const freezeList = (tab: Tab) => tab.route(/\/passages(\?|$)/, () => undefined);
 
 test("an agent that goes on to the clause's next part is stopped there, and can write elsewhere", async () => {
   const { doc, write, ana } = await drafting([

@@ -149,7 +149,9 @@ test("a sweep's undo is sent while the page waits for its progress", async () =>
   await world.cluster.kill(2);
   const rae = await world.open("Rae", 0, { page: "sweep", author: "bot" });
   const isPoll = (url: URL) => /\/sweeps\/[^/]+$/.test(url.pathname);
-  const polled = new Promise((resolve) => void rae.page.route(isPoll, resolve));
+  let poll = () => {};
+  const polled = new Promise<void>((resolve) => (poll = resolve));
+  await rae.route(isPoll, () => poll());
   await rae.button("Preview").click();
   await rae.button(/^Take back 1 run/).click();
   await world.agreeOn(PAY, doc, [], [0]);

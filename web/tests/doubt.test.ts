@@ -7,9 +7,9 @@ describe("a server that can be cut off", () => {
   const world = World.forEachTest({ machines: 2 });
 
   /** Until then calls to the other servers fail. A tab would keep to one of those once its own had stalled for a moment. */
-  async function keepToSeverable({ page }: Tab, isOver = () => false): Promise<void> {
+  async function keepToSeverable(tab: Tab, isOver = () => false): Promise<void> {
     const isOther = ({ origin }: URL) => origin !== world.cluster.peers[2]!.url;
-    await page.route(isOther, (route) => (isOver() ? route.fallback() : route.abort()));
+    await tab.route(isOther, (route) => (isOver() ? route.fallback() : route.abort()));
   }
 
   test("a reviewer who reaches no other server still takes a run back, once", async () => {
@@ -43,7 +43,7 @@ describe("a server that can be cut off", () => {
     await keepToSeverable(rae, () => lost !== undefined);
     await sever();
     const isRevert = (url: URL) => url.href.startsWith(cluster.peers[2]!.url) && url.pathname.endsWith("/reverts");
-    await rae.page.route(isRevert, async (route) => {
+    await rae.route(isRevert, async (route) => {
       if ((route.request().postDataJSON() as { key?: string } | null)?.key === undefined) return route.fallback();
       const url = new URL("?alone=true", route.request().url()).href;
       await (lost ??= route.fetch({ url }).then(() => cluster.kill(2)));

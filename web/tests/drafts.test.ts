@@ -31,14 +31,14 @@ test.for(["at once", "after a reload"])(
   async (how) => {
     const { ana, threads } = await opened();
     await begin(ana, "30 days", "Too short.");
-    await ana.page.context().route(/\/comments(\?|$)/, async (route) => {
+    await ana.route(/\/comments(\?|$)/, async (route) => {
       if (route.request().method() !== "POST") return route.continue();
       await route.fetch();
       await route.abort();
     });
     await ana.press("Control+Enter");
     await ana.shows("It is not known whether this was done", ".margin");
-    await ana.page.context().unrouteAll({ behavior: "wait" });
+    await ana.page.unrouteAll({ behavior: "wait" });
     if (how !== "at once") await ana.page.reload();
     await ana.button("Comment").click();
     await ana.button("Comment").waitFor({ state: "detached" });

@@ -89,7 +89,7 @@ test("of two versions that were asked for, the last one stays on screen", async 
 test("a sweep's preview that is on its way holds up no later one", async () => {
   await corrected();
   const ana = await world.open("Ana", 0, { page: "sweep", author: "nobody" });
-  await ana.page.route(/\/sweeps(\?|$)/, (route) =>
+  await ana.route(/\/sweeps(\?|$)/, (route) =>
     route.request().postData()!.includes("nobody") ? undefined : route.continue(),
   );
   await ana.button("Preview").click();

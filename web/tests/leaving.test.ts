@@ -84,7 +84,7 @@ test("editor-23: Share cannot be cancelled once it is sent, and a failure shows 
 test("editor-23: a Save that is repeated after someone reopened the document says that it is open", async () => {
   const doc = await create();
   const tab = await restricting(doc);
-  await tab.page.route("**/share*", async (route) => (await route.fetch(), route.abort()));
+  await tab.route("**/share*", async (route) => (await route.fetch(), route.abort()));
   await tab.button("Save").click();
   await tab.shows("No peer can be reached", "dialog");
   expect(await authorsOf(doc)).toEqual(["Ines"]);

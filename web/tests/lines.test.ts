@@ -88,11 +88,9 @@ test("an import goes on past a file that fails, and names it", async () => {
 test("a proxy's limit on a body is reported as that", async () => {
   const ana = await world.open("Ana", 0);
   await ana.shows("No documents yet");
-  await ana.page
-    .context()
-    .route("**/v1/docs", (route) =>
-      route.fulfill({ status: 413, contentType: "text/html", body: "<h1>413 Request Entity Too Large</h1>" }),
-    );
+  await ana.route("**/v1/docs", (route) =>
+    route.fulfill({ status: 413, contentType: "text/html", body: "<h1>413 Request Entity Too Large</h1>" }),
+  );
   await ana.upload(["long.md", "word ".repeat(100_000)]);
   await ana.shows(/“long.md” was not imported\. The request is too large/);
 });
@@ -117,11 +115,10 @@ test("pressing Create again after a lost reply makes one document", async () => 
   const ana = await world.open("Ana", 0);
   await ana.button("New document").click();
   await ana.page.getByLabel("Title", { exact: true }).fill("Draft");
-  const context = ana.page.context();
-  await context.route("**/v1/docs", (route) => route.fetch().then(() => route.abort()));
+  await ana.route("**/v1/docs", (route) => route.fetch().then(() => route.abort()));
   await ana.button("Create").click();
   await ana.shows("No peer can be reached", "dialog");
-  await context.unrouteAll();
+  await ana.page.unrouteAll();
   await ana.button("Create").click();
   await ana.saved();
   expect(await titles()).toEqual(["Draft"]);

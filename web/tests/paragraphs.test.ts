@@ -49,6 +49,18 @@ test("so do a paste and an input method", async () => {
   await world.agreeOn(text, doc, [ana]);
 });
 
+test("a key replaces a selection of several lines also on a slow computer", async () => {
+  const { doc, ana } = await open("(a) be covered; and\r\n(b) keep records.\r\n");
+  await ana.page.evaluate(() =>
+    addEventListener("beforeinput", () => {
+      for (const end = Date.now() + 100; Date.now() < end;);
+    }),
+  );
+  await ana.place("covered; and\r\n(b) ", "select");
+  await ana.type("seen to ");
+  await world.agreeOn("(a) be seen to keep records.\r\n", doc, [ana]);
+});
+
 test("a paragraph that is cut and pasted takes its blank line along", async () => {
   const { doc, ana } = await open("One is first.\n\nTwo is second.\n\nThree is third.\n");
   await tripleClick(ana, "Two is");

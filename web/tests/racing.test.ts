@@ -186,7 +186,7 @@ test.for([
 
 test("a second choice stands although the preview has yet to catch up with the reviewer's own first one", async () => {
   const { ana, settled } = await opened("Pay within 30 days.", [["30 days", "60 weeks"]], [["60", "45"]]);
-  await ana.page.route(/\/passages/, () => {});
+  await ana.route(/\/passages/, () => {});
   await choose(ana, /^Keep as/);
   await ana.button("Take back this change").click();
   await ana.button("Close the receipt").click();
@@ -199,7 +199,7 @@ test("a second choice stands although the preview has yet to catch up with the r
 
 test("but it deletes no correction that no preview has shown", async () => {
   const { doc, ana, settled } = await opened("Pay within 30 days.", [["30 days", "60 weeks"]], [["60", "45"]]);
-  await ana.page.route(/\/passages/, () => {});
+  await ana.route(/\/passages/, () => {});
   await choose(ana, /^Keep as/);
   await world.cluster.author("Dana").rewrite(doc, "Correct again", [["45", "50"]]);
   await ana.button("Take back this change").click();

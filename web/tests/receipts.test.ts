@@ -210,7 +210,7 @@ test("a receipt shows once its revert is saved, and its report is read once", as
 test("a revert is made on a peer that refuses to skip its report", async () => {
   const { ana } = await aboutToTakeBack();
   const json = { error: { code: "bad_request", message: "unknown field `skip_report`" } };
-  await ana.page.route("**/reverts", (route) =>
+  await ana.route("**/reverts", (route) =>
     route.request().postData()?.includes("skip_report") ? route.fulfill({ status: 400, json }) : route.continue(),
   );
   await ana.button(/^Take back 1 change/).click();

@@ -75,12 +75,26 @@ function keepingLineEnds(tr: Transaction) {
   };
 }
 
+/**
+ * Left to itself, the browser joins the lines and mangles what is hidden in the last. CodeMirror sees through that only if
+ * it reads the result within 50 ms.
+ */
+function typeOverLines({ inputType, data, cancelable }: InputEvent, view: EditorView): boolean {
+  const { state } = view;
+  const { from, to } = state.selection.main;
+  if (inputType !== "insertText" || !data || !cancelable || state.readOnly || to <= state.doc.lineAt(from).to)
+    return false;
+  view.dispatch(state.replaceSelection(data), { userEvent: "input.type", scrollIntoView: true });
+  return true;
+}
+
 /** Its filter must be the first to run. */
 export function paragraphs(dialect: Dialect): Extension {
   return [
     tripleClicked,
     EditorView.mouseSelectionStyle.of((view, press) => tripleClick(view, press, dialect)),
     EditorState.transactionFilter.of(keepingLineEnds),
+    EditorView.domEventHandlers({ beforeinput: typeOverLines }),
     // An input method's change cannot be rewritten, so it is given the words alone.
     EditorView.domEventObservers({
       compositionstart(_event, view) {
