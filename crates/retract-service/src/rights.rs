@@ -47,12 +47,15 @@ pub fn require_no_unseen_words<'a>(authors: impl IntoIterator<Item = &'a String>
 }
 
 /// For an undo, with all else that it undoes.
-pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> Result<()> {
+pub fn require_undoing(caller: &Caller, document: &mut Document, revert: RunId) -> Result<()> {
     if is_reviewer(caller) {
         return Ok(());
     }
-    let mut all = undone_with(document, revert).into_iter().chain([revert]).filter_map(|it| document.revert_info(it));
-    all.try_for_each(|undone| require_lifting(caller, document, &undone))
+    let others = undone_with(document, revert);
+    let mut all = others.iter().chain([&revert]).filter_map(|&it| document.revert_info(it));
+    all.try_for_each(|undone| require_lifting(caller, document, &undone))?;
+    let taken = Vec::from_iter(document.taken_by_undo(revert, &others)?);
+    require_reverting(caller, document, &taken)
 }
 
 /// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.

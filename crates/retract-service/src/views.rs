@@ -99,7 +99,7 @@ pub fn runs(document: &Document, runs: impl IntoIterator<Item = RunId>) -> Resul
 
 fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result<api::Run> {
     let info = document.run(run).ok_or(retract_text::Error::UnknownRun(run))?;
-    let outside = Outside::of(document, run);
+    let (outside, first) = (Outside::of(document, run), document.listed_first(&info));
     Ok(api::Run {
         run: run.to_string(),
         author: info.signature.author,
@@ -108,7 +108,7 @@ fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result
         outside: outside.map(|outside| outside.name),
         label: info.signature.label,
         task: document.attribute_of(run, retract_text::TASK).map(str::to_owned),
-        first: info.first.map(|change| change.to_string()),
+        first: first.map(|change| change.to_string()),
         last: info.last.map(|change| change.to_string()),
         edits: info.edits,
         inserted: info.inserted,

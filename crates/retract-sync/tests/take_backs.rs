@@ -29,6 +29,8 @@ struct Made {
     deed: Deed,
     turned: Vec<(usize, u32)>,
     found: Vec<(usize, u32)>,
+    /// The levels of the run and of each step that its peer held.
+    saw: BTreeMap<usize, u32>,
 }
 
 /// The steps that a peer holds. A target's level is the greatest that a step wrote whose own level is even.
@@ -58,7 +60,40 @@ impl Model {
 
     fn above(&self, target: usize, parity: u32) -> (usize, u32) {
         let top = self.writes(target).map(|(_, level)| level).max().unwrap_or(0);
-        (target, top + u32::from(top % 2 != parity))
+        let is_news = self.levels()[&target] % 2 != parity;
+        (target, top + if top % 2 == parity { 2 * u32::from(is_news) } else { 1 })
+    }
+
+    fn first_decision(&self, step: usize) -> usize {
+        if let Undo(undone) = self.0[&step].deed { self.first_decision(undone) } else { step }
+    }
+
+    /// The level for one of a step's targets, and whether that only holds what another step does.
+    fn reverse(&self, step: usize, (target, own): (usize, u32)) -> (u32, bool) {
+        let (levels, parity) = (self.levels(), own % 2);
+        let counted = Vec::from_iter(self.writes(target).filter(|(by, _)| levels[by] % 2 == 0));
+        let undos = counted.iter().filter(|(by, _)| self.0[by].deed == Undo(step));
+        if let Some(first) = undos.map(|&(by, level)| (level, self.0[&by].found.contains(&(target, level)))).max() {
+            return first;
+        }
+        if target == step {
+            return (self.above(step, 1).1, false);
+        }
+        let is_anew = |&(by, level): &(usize, u32)| {
+            let saw = &self.0[&by].saw;
+            level >= own
+                && level % 2 == parity
+                && saw.contains_key(&step)
+                && saw[&target] % 2 != parity
+                && saw[&target] < level
+        };
+        let anew = self.writes(target).filter(is_anew).map(|(_, level)| level).min();
+        let is_over = counted.iter().any(|&(_, level)| level > own && level % 2 != parity)
+            || anew.is_some_and(|anew| levels[&target] >= anew || levels[&target] % 2 != parity);
+        let lifted = counted.iter().map(|it| it.1).filter(|level| level % 2 == 0).max().unwrap_or(0);
+        let is_others =
+            |&(by, level): &(usize, u32)| level > lifted && self.first_decision(by) != self.first_decision(step);
+        (if is_over { own + 1 } else { self.above(target, 1 - parity).1 }, parity == 0 && counted.iter().any(is_others))
     }
 
     fn work_of(&self, author: char) -> Vec<usize> {
@@ -74,20 +109,15 @@ impl Model {
                 self.work_of(author).into_iter().map(|it| self.above(it, 1)).partition(|it| odd.contains(&it.0))
             }
             Undo(step) => {
-                let reverse = |&(target, own): &(usize, u32)| {
-                    let mut counted = self.writes(target).filter(|(by, _)| !odd.contains(by));
-                    let is_reversed = counted.any(|(_, level)| level > own && level % 2 != own % 2);
-                    if is_reversed { (target, own + 1) } else { self.above(target, 1 - own % 2) }
-                };
-                let itself = (!self.0[&step].found.is_empty()).then(|| self.above(step, 1));
-                let as_before = |(target, level)| {
-                    let undos = self.writes(target).filter(|(by, _)| self.0[by].deed == deed && !odd.contains(by));
-                    (target, undos.map(|(_, level)| level).max().unwrap_or(level))
-                };
-                (Vec::new(), self.0[&step].turned.iter().map(reverse).chain(itself).map(as_before).collect())
+                let itself = (!self.0[&step].found.is_empty()).then_some((step, 0));
+                let all = self.0[&step].turned.iter().copied().chain(itself).map(|it| (it.0, self.reverse(step, it)));
+                let (found, turned): (Vec<_>, _) = all.partition(|(_, (_, is_found))| *is_found);
+                [found, turned]
+                    .map(|all| Vec::from_iter(all.into_iter().map(|(target, (level, _))| (target, level))))
+                    .into()
             }
         };
-        Made { by, deed, turned, found }
+        Made { by, deed, turned, found, saw: self.levels() }
     }
 }
 

@@ -463,12 +463,13 @@ impl View<'_> {
         if first == revert {
             return levels;
         }
-        let is_settlement = self.history.run(first).opening.role == Role::Settle;
+        if self.history.run(first).opening.role == Role::Settle {
+            levels.truncate(1);
+            return levels;
+        }
         // An undo may also cancel what it undoes, or other copies of that.
         let own = rustc_hash::FxHashSet::from_iter(self.history.levels_turned(first).into_iter().map(|it| it.0));
-        levels
-            .retain(|(target, _)| is_settlement || own.contains(target) || self.history.step_named(*target).is_none());
-        levels.truncate(if is_settlement { 1 } else { written(first).len() });
+        levels.retain(|(target, _)| own.contains(target));
         levels
     }
 
@@ -550,10 +551,11 @@ impl View<'_> {
         Ops::normalize(edits)
     }
 
-    /// The ends that a revert noted for its span.
-    fn noted_span(&self, revert: Op) -> SmallVec<[Op; 2]> {
+    /// The ends that a revert noted for its span, or the revert that a redo brings back.
+    fn noted_span(&self, write: Op) -> SmallVec<[Op; 2]> {
         let (history, mut ends) = (self.history, SmallVec::new());
-        for &effect in history.effects(revert) {
+        let revert = history.opening(self.first_decision(history.chain(write.chain).run));
+        for &effect in history.effects(revert).iter().filter(|_| write.seq == 0) {
             match effect {
                 Effect::Op(Link::SpanEnd, end) => ends.push(end),
                 Effect::Attribute(index) if history.attributes[index as usize].0 == SPAN => {
@@ -568,7 +570,7 @@ impl View<'_> {
 
     /// The levels of the reverts that name the very same edits in another way, or the same span.
     /// Passages are a part even when they are all, so they count only in a race. A later revert of a run that is still
-    /// open holds more. The revert of an author leaves those that it found standing.
+    /// open holds more. The revert of an author leaves those that it found standing, and so does a redo.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
@@ -586,13 +588,16 @@ impl View<'_> {
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
                 let found_held = Effect::Op(Link::Judges, history.opening(others.run));
-                let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
+                let spares_earlier = |op| first != own && !self.is_in_line_of(revert, op);
+                let is_left =
+                    |op| !is_later(op) && (history.effects(first).contains(&found_held) || spares_earlier(op));
                 let is_part = || same_edits && self.steps_in(others) != self.steps_in(named);
                 let is_own_revert = |op| (is_open && is_later(op)) || is_left(op) || is_part();
                 let counts = |op| has_raced(op) || (is_span(op) && !is_own_revert(op));
                 let is_restore = |op: Op| history.is_restore(self.first_decision(history.chain(op.chain).run));
+                let is_anew = |op| self.overtakes(op, revert, (target, level));
                 let same = writes.filter(|&&(op, level)| {
-                    level % 2 == 1 && alike(op) && counts(op) && is_restore(op) == is_restore(own)
+                    level % 2 == 1 && alike(op) && counts(op) && is_restore(op) == is_restore(own) && !is_anew(op)
                 });
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }

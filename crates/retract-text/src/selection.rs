@@ -3,10 +3,10 @@
 use smallvec::SmallVec;
 
 use crate::checkout::Standing;
-use crate::history::{Level, cut_of};
-use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
+use crate::history::Level;
+use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
 use crate::sparing::Sparing;
-use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection, Version};
+use crate::{AuthorKind, Document, Error, RunId, Selection, Version};
 
 impl Target {
     pub(crate) fn whole(run: RunIx) -> Self {
@@ -38,9 +38,7 @@ impl Document {
                     .collect())
             }
             Selection::Span { first, last } if first == last && self.is_restore(first.run) => Ok(Vec::new()),
-            Selection::Span { first, last } => {
-                Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
-            }
+            Selection::Span { first, last } => Ok(vec![self.select_span(first, last)?]),
             Selection::Passages { run, ids } => {
                 let restores = self.restores_of(*run);
                 let (run, mut edits) = (self.find_edit_run(*run)?, self.history.passage_edits(ids)?);
@@ -81,9 +79,7 @@ impl Document {
             } else if self.is_step(name) {
                 cancelled.extend((!standing.contains(&run)).then(|| Target::whole(run)));
             } else if self.is_taken_back(name) {
-                let mut parts = Vec::from_iter(self.held_parts(run).cloned());
-                parts.sort_by_cached_key(|part| self.history.passage_id(&part.edits));
-                found.extend(parts);
+                found.extend(self.parts_to_hold(run));
             }
         }
         let mut raised = |target: Target| {
@@ -91,6 +87,28 @@ impl Document {
             (target, self.history.next_level(target, true))
         };
         [cancelled, found].map(|targets| targets.into_iter().map(&mut raised).collect())
+    }
+
+    /// The names under which a take-back holds a run that it finds taken back in parts. They are not those of restores,
+    /// whose undos lift nobody's revert.
+    fn parts_to_hold(&self, run: RunIx) -> Vec<Target> {
+        if self.held_parts(run).all(|part| self.is_named_by_restore(part)) {
+            return vec![Target::whole(run)];
+        }
+        let apart = |part: &Target| match self.is_named_by_restore(part) {
+            true => Target { edits: self.view().steps_in(part), ..*part },
+            false => part.clone(),
+        };
+        let mut parts = Vec::from_iter(self.held_parts(run).map(apart).filter(|part| !part.edits.is_empty()));
+        parts.sort_by_cached_key(|part| self.history.passage_id(&part.edits));
+        parts.dedup();
+        parts
+    }
+
+    pub(crate) fn is_named_by_restore(&self, target: &Target) -> bool {
+        let history = &self.history;
+        let mut writes = history.find_target(target).into_iter().flat_map(|it| &history.uses(it).levels);
+        writes.any(|&(op, _)| history.is_restore(history.chain(op.chain).run))
     }
 
     /// Whether a step is cancelled, or reverts hold all of a run, so that taking back its author has nothing to turn there.
@@ -160,128 +178,5 @@ impl Document {
     /// `Error::Missing` if a passage's name stands for edits that have not arrived.
     pub fn check_passages<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<(), Error> {
         self.history.passage_edits(ids).map(|_| ())
-    }
-
-    /// Two names for the same edits are one revert, so a span goes by the name under which it stands taken back. It never
-    /// raises a whole run's level, which would also hold an edit that raced the run's close.
-    fn known_as(&self, target: Target) -> Target {
-        let (view, run) = (self.view(), self.history.run(target.run));
-        let is_odd = |&target: &u32| view.level(target) % 2 == 1;
-        if self.history.find_target(&target).is_some_and(|it| is_odd(&it)) || !self.withdrawn_by(&target).is_empty() {
-            return target;
-        }
-        let mut standing =
-            run.targets.iter().copied().filter(is_odd).map(|it| self.history.targets[it as usize].clone());
-        let edits = std::cell::LazyCell::new(|| view.steps_in(&target));
-        let same = standing.find(|other| !edits.is_empty() && view.steps_in(other) == *edits);
-        same.unwrap_or(target)
-    }
-
-    /// Names a span by its ends, since what lies between them can depend on the order in which a replica got its edits.
-    /// Concurrent reverts of it are then still known for one.
-    pub(crate) fn ends_of(&self, selection: &Selection) -> Option<[Op; 2]> {
-        let Selection::Span { first, last } = selection else { return None };
-        let [first, last] = [first.min(last), first.max(last)].map(|end| self.history.find_change(end).ok());
-        Some([first?.0, last?.0])
-    }
-
-    /// A span, and in format 1 the edit after it if that only says again what the span's last edits added up to.
-    fn with_restatement(&self, mut span: Target) -> Target {
-        let Some(&Ops { chain, start, end }) = span.edits.last() else { return span };
-        let (held, mut restates) = (self.history.chain(chain), false);
-        held.each_effect(end..end + 1, |seq, effect| {
-            if let Effect::Level { target, .. } = effect {
-                let inside = |ops: &Ops| ops.chain == chain && ops.start >= start;
-                let operation = held.operation(chain, seq);
-                let only_deletes = operation.continues && operation.text.is_empty() && operation.effects.len() > 1;
-                restates |= only_deletes && self.history.targets[target as usize].edits.iter().all(inside);
-            }
-        });
-        span.edits.last_mut().into_iter().for_each(|ops| ops.end += u32::from(restates));
-        span
-    }
-
-    /// The withdrawals that a revert has to lift. Only a span can part them from the edit that made them.
-    pub(crate) fn lifted_by(&self, selection: &Selection, targets: &[Target]) -> Vec<u32> {
-        let spans = targets.iter().filter(|_| matches!(selection, Selection::Span { .. }));
-        let lifted = |span: &Target| {
-            // A repeated revert names the levels of the first. Otherwise its undo must find what it left alone unchanged.
-            let repeats = self.history.find_target(span).is_some_and(|target| self.present.level(target) % 2 == 1);
-            self.withdrawn_by(span).into_iter().filter(move |&target| (self.present.level(target) % 2 == 1) != repeats)
-        };
-        spans.flat_map(lifted).collect()
-    }
-
-    /// The edits from before `span` that its keystrokes took back, as retyping did in format 1. Taking back the span has to
-    /// bring them back.
-    pub(crate) fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
-        let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
-        let mut withdrawn = Vec::new();
-        for ops in &span.edits {
-            let chain = self.history.chain(ops.chain);
-            chain.each_effect(ops.start..ops.end, |seq, effect| {
-                if let Effect::Level { target, .. } = effect
-                    && chain.operation(ops.chain, seq).continues
-                    && !self.history.targets[target as usize].edits.iter().all(inside)
-                    && !withdrawn.contains(&target)
-                {
-                    withdrawn.push(target);
-                }
-            });
-        }
-        withdrawn
-    }
-
-    /// Two changes of one run, and its edits between them. If the last did not see the first, as when both were sent
-    /// with one base, there is no order but that in which edits reached this replica.
-    fn edits_between(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
-        let (history, by_ancestry) = (&self.history, self.span_target(first, last));
-        let forked = |&run: &RunIx| first.run == last.run && history.run(run).chains.len() > 1;
-        let Some(run) = self.find_edit_run(first.run).ok().filter(forked) else { return by_ancestry };
-        let (from, to) = (history.find_change(first)?.1, history.find_change(last)?.1);
-        let mut edits = match by_ancestry {
-            Err(_) if !history.graph.reaches(&[from], to) => self.span_target(last, first)?.edits,
-            span => span?.edits,
-        };
-        // No receipt for an edit names the opening, so a part of the run is never mistaken for all of it.
-        let all = first.seq == 0 && self.run(first.run).is_some_and(|info| info.last == Some(*last));
-        if !all && history.graph.reaches(&[to], from) {
-            return Ok(Target { run, edits, own: false });
-        }
-        let arrived = if all { 0..=Lv::MAX } else { from.min(to)..=from.max(to) };
-        for &chain in &history.run(run).chains {
-            let mut seqs =
-                history.chain(chain).numbers::<true>().filter(|&seq| arrived.contains(&history.lv(Op { chain, seq })));
-            let Some(start) = seqs.next() else { continue };
-            let ops = Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 };
-            // A concurrent close arrives anywhere, and must not make one span two targets.
-            let real = self.view().edits_in(&Target { run, edits: [ops].into(), own: false });
-            edits.extend(real.first().zip(real.last()).map(|(first, last)| Ops { end: last.end, ..*first }));
-        }
-        Ok(Target { run, edits: Ops::normalize(edits), own: false })
-    }
-
-    /// Two changes of one run, and those of its changes that come no earlier than the first and that either had seen.
-    pub(crate) fn span_target(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
-        let history = &self.history;
-        if first.run != last.run {
-            return Err(Error::BadSelection("the first and the last change are in different runs"));
-        }
-        let ((_, first_lv), (end, last_lv)) = (history.find_change(first)?, history.find_change(last)?);
-        let run = self.find_edit_run(first.run)?;
-        let start = history.graph.op(history.graph.change_of(first_lv).start).seq;
-        if start > end.seq {
-            return Err(Error::BadSelection("the first change comes after the last"));
-        }
-        let chains = &history.run(run).chains;
-        let cuts = match chains[..] {
-            [chain] => [Op { chain, seq: end.seq + 1 }][..].into(),
-            _ => history.cuts(&[first_lv, last_lv][..1 + usize::from(first_lv != last_lv)]),
-        };
-        let part = |&chain: &u32| {
-            let held = history.chain(chain);
-            Ops { chain, start: start.max(held.first_seq), end: cut_of(&cuts, chain).min(held.next_seq) }
-        };
-        Ok(Target { run, edits: Ops::normalize(chains.iter().map(part)), own: false })
     }
 }

@@ -11,6 +11,7 @@ use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
 use crate::history::Level;
 use crate::local::{Effect, Link, Op, Operation, RunIx, Target};
+use crate::reversal::Reversal;
 use crate::review::meter::affords;
 use crate::{Document, Error, Key, RunId, Signature, Written};
 
@@ -29,8 +30,8 @@ impl Document {
         key: Option<Key>,
     ) -> Result<Written, Error> {
         self.once(key, |document| {
-            let levels = document.levels_undoing(revert, others)?;
-            document.write_undo(revert, &levels, signature, key)
+            let [turned, found] = document.levels_undoing(revert, others)?;
+            document.write_undo(revert, [&turned, &found], signature, key)
         })
     }
 
@@ -41,7 +42,7 @@ impl Document {
             let target = self.history.intern(Target::whole(self.view().find_revert(copy)?));
             levels.push((target, self.history.next_level(target, true)));
         }
-        self.write_undo(step, &levels, signature, key)
+        self.write_undo(step, [&levels, &[]], signature, key)
     }
 
     /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is
@@ -71,13 +72,14 @@ impl Document {
     fn write_undo(
         &mut self,
         revert: RunId,
-        levels: &[Level],
+        [turned, found]: [&[Level]; 2],
         by: &Signature,
         key: Option<Key>,
     ) -> Result<Written, Error> {
-        let turned = |_: &mut Self| levels.iter().map(|&(target, _)| target).collect();
-        let repairs = self.planning(turned, |it| it.repairs_undoing(revert, levels))?;
-        let operations = Vec::from_iter([Operation::raising(levels)].into_iter().chain(repairs));
+        let targets = |_: &mut Self| turned.iter().map(|&(target, _)| target).collect();
+        let repairs = self.planning(targets, |it| it.repairs_undoing(revert, &[turned, found].concat()))?;
+        let second = (!found.is_empty()).then(|| Operation::raising(found));
+        let operations = Vec::from_iter([Operation::raising(turned)].into_iter().chain(second).chain(repairs));
         self.open(Role::Undo(revert), by, &operations, key)
     }
 
@@ -95,13 +97,21 @@ impl Document {
 
     /// An undo with no repairs, for a copy on which only what it lifts matters.
     pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
-        let levels = self.levels_undoing(revert, &[])?;
+        let levels = self.levels_undoing(revert, &[])?.concat();
         self.open(Role::Undo(revert), signature, &[Operation::raising(&levels)], None)
     }
 
-    /// Those for `revert` come first, in its own order.
-    fn levels_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<Vec<Level>, Error> {
-        let (mut all, mut places) = (Vec::<Level>::new(), FxHashMap::default());
+    /// The runs in which an undo would take back edits, also by letting a cancelled step count again.
+    pub fn taken_by_undo(&mut self, revert: RunId, others: &[RunId]) -> Result<BTreeSet<RunId>, Error> {
+        let (levels, history) = (self.levels_undoing(revert, others)?.concat(), &self.history);
+        let [taken, _] = self.present.turned_by(history, &levels);
+        let edits = taken.into_iter().filter(|&target| history.step_named(target).is_none());
+        Ok(edits.map(|target| history.run(history.targets[target as usize].run).id).collect())
+    }
+
+    /// The levels that an undo turns, and those that it finds held by others. Those for `revert` come first, in its own order.
+    fn levels_undoing(&mut self, revert: RunId, others: &[RunId]) -> Result<[Vec<Level>; 2], Error> {
+        let (mut all, mut places, mut found) = (Vec::<Level>::new(), FxHashMap::default(), FxHashSet::default());
         let mut copies = self.view().copies_of_step(self.view().find_revert(revert)?);
         copies.retain(|&copy| copy != revert);
         let request = FxHashSet::from_iter([revert].iter().chain(others).chain(&copies).copied());
@@ -122,7 +132,9 @@ impl Document {
                 levels.push((self.history.intern(Target::whole(step)), 0));
             }
             for (target, level) in levels {
-                let (level, place) = (self.view().reversal(&request, step, (target, level)), all.len());
+                let (Reversal { level, is_found }, place) =
+                    (self.view().reversal(&request, step, (target, level)), all.len());
+                found.extend(is_found.then_some(target));
                 match all.get_mut(*places.entry(target).or_insert(place)) {
                     Some((_, written)) => *written = level.max(*written),
                     None => all.push((target, level)),
@@ -135,7 +147,8 @@ impl Document {
             all.extend((!places.contains_key(&target)).then(|| (target, self.history.next_level(target, true))));
         }
         all.extend(self.copies_outdated_by(&all));
-        Ok(all)
+        let (found, turned) = all.into_iter().partition(|(target, _)| found.contains(target));
+        Ok([turned, found])
     }
 
     /// Some levels can let a decision count again that had seen only one copy of a step. These cancel the others.
@@ -296,22 +309,6 @@ impl View<'_> {
         history.run(step).opening.role == Role::Settle
             || !history.levels_found(step).is_empty()
             || history.is_restore(step)
-    }
-
-    /// What the undo of a step writes for one of its levels. A second undo of its `request` writes what the first wrote.
-    fn reversal(&self, request: &FxHashSet<RunId>, step: RunIx, (target, own): Level) -> u32 {
-        let (history, counts) = (self.history, |op: Op| self.counts(self.history, op));
-        let is_undo = |op: Op| matches!(history.run_of(op.chain).opening.role, Role::Undo(it) if request.contains(&it));
-        let first = history.greatest_level(target, |op| is_undo(op) && counts(op));
-        // A take-back that has cancelled the step, and been undone, has not undone it.
-        let is_reversed = history.targets[target as usize].run != step
-            && (history.uses(target).levels.iter())
-                .any(|&(op, level)| level > own && level % 2 != own % 2 && counts(op));
-        match first {
-            0 if is_reversed => own + 1,
-            0 => history.next_level(target, own.is_multiple_of(2)),
-            first => first,
-        }
     }
 
     /// Whether writing some levels gives the very state that there was before a revert.

@@ -116,9 +116,10 @@ impl History {
     }
 
     /// What a new step writes: the least level of a parity that is not below any written there. So it still holds if a
-    /// cancelled step counts again.
+    /// cancelled step counts again. It shares a level only with steps that it repeats, since one undo lifts all those.
     pub fn next_level(&self, target: u32, odd: bool) -> u32 {
-        let top = self.greatest_level(target, |_| true);
-        top.saturating_add(u32::from((top % 2 == 1) != odd))
+        let (top, is_due) = (self.greatest_level(target, |_| true), |level: u32| (level % 2 == 1) == odd);
+        let is_repeat = || is_due(self.level_among(target, |_| true));
+        top.saturating_add(if is_due(top) { 2 * u32::from(!is_repeat()) } else { 1 })
     }
 }

@@ -1,7 +1,7 @@
 //! Which edits a span holds when its run has forked.
 
 use super::replica::{created, fresh};
-use crate::{Document, Selection, Splice};
+use crate::{Document, Error, RunId, Selection, Splice, Version};
 
 #[test]
 fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
@@ -16,10 +16,55 @@ fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
         document.text()
     };
     assert_eq!(without(info.first.unwrap(), info.last.unwrap()), "a b c d");
+    assert_eq!(without(document.listed_first(&info).unwrap(), info.last.unwrap()), "a b c d");
     for (first, last) in (0..4).flat_map(|first| (0..4).map(move |last| (first, last))) {
         let taken = first.min(last)..=first.max(last);
         let word = |at| if taken.contains(&at) { ["a", "b", "c", "d"][at] } else { ["W", "X", "Y", "Z"][at] };
         assert_eq!(without(edits[first], edits[last]), [0, 1, 2, 3].map(word).join(" "));
+    }
+}
+
+/// An agent replaces the first words with one base, and a reviewer reads the run's ends.
+fn listed_after(document: &mut Document, edits: usize) -> (RunId, Version, Selection) {
+    let (run, base) = (document.start("agent"), document.version());
+    (0..edits)
+        .for_each(|word| _ = document.splices(run, Some(&base), &[Splice { at: 2 * word, delete: 1, insert: "X" }]));
+    let info = document.run(run).unwrap();
+    (run, base, Selection::Span { first: document.listed_first(&info).unwrap(), last: info.last.unwrap() })
+}
+
+#[test]
+fn a_listed_span_holds_just_the_edits_that_its_run_had_however_that_goes_on() {
+    for (edits, has_one_base) in (1..6).flat_map(|edits| [(edits, false), (edits, true)]) {
+        let mut document = created("a b c d e f");
+        let (run, base, span) = listed_after(&mut document, edits);
+        document.splices(run, has_one_base.then_some(&base), &[Splice { at: 10, delete: 1, insert: "Z" }]);
+        document.close_run(run, 1).unwrap();
+        let mut loaded = Document::load(&document.save()).unwrap();
+        for replica in [&mut document, &mut loaded] {
+            replica.revert(&span, &fresh("reviewer"), None).unwrap();
+            assert_eq!(replica.text(), "a b c d e Z");
+        }
+    }
+}
+
+#[test]
+fn a_replica_takes_a_listed_span_once_it_has_all_those_edits_in_any_order() {
+    let mut here = created("a b c");
+    let (run, base) = (here.start("agent"), here.version());
+    let start = here.clone();
+    let changes = [0, 2, 4].map(|at| here.splices(run, Some(&base), &[Splice { at, delete: 1, insert: "X" }]).change);
+    let info = here.run(run).unwrap();
+    let span = Selection::Span { first: here.listed_first(&info).unwrap(), last: info.last.unwrap() };
+    for turn in 0..3 {
+        let mut there = start.clone();
+        for change in changes.iter().flatten().cycle().skip(turn).take(3) {
+            assert!(matches!(there.revert(&span, &fresh("ana"), None), Err(Error::Missing(_))));
+            there.receive(change).unwrap();
+        }
+        assert_eq!(there.listed_first(&there.run(run).unwrap()), here.listed_first(&info));
+        there.revert(&span, &fresh("ana"), None).unwrap();
+        assert_eq!(there.text(), "a b c");
     }
 }
 
