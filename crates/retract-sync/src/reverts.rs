@@ -70,7 +70,7 @@ impl Node {
     pub(crate) fn step_whole_run(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
         let entry = &self.docs[&doc];
         let counts = |peer: &PeerId| {
-            entry.servers().contains(peer) || self.links.open.contains_key(peer) || self.may_write_in(doc, run, *peer)
+            entry.servers().contains(peer) || self.links.open.contains_key(peer) || self.is_at_home_on(doc, run, *peer)
         };
         let mut silent: Vec<PeerId> = entry.others.iter().copied().filter(counts).collect();
         silent.retain(|&peer| !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_)));
@@ -80,8 +80,8 @@ impl Node {
         self.missing(request, || format!("{} has not answered", self.name_peers(&silent)))
     }
 
-    /// A laptop takes only its owner's edits, and those of the runs that began there.
-    fn may_write_in(&self, doc: DocId, run: RunId, laptop: PeerId) -> bool {
+    /// Whether a run is that of a laptop's owner, or began there. Anyone else writes on it as a guest.
+    fn is_at_home_on(&self, doc: DocId, run: RunId, laptop: PeerId) -> bool {
         let owner = self.member(laptop).and_then(|member| member.profile.owner.as_ref());
         let begun = self.docs[&doc].in_memory().document.signature(run);
         begun.is_some_and(|begun| {
@@ -161,10 +161,25 @@ impl Node {
         } else if self.possible_holders(doc).iter().any(|peer| !self.links.is_server(*peer)) {
             request.round.has_ended = self.docs[&doc].state.is_whole() && self.has_checked_close(doc, run);
         }
-        let mut laptops = self.laptops_holding(doc);
-        laptops.retain(|laptop| self.may_write_in(doc, run, *laptop));
+        let laptops = self.laptops_holding(doc);
+        let is_open = self.may_have_been_open_at_a_start(doc, run);
+        request.round.unawaited =
+            laptops.iter().copied().filter(|laptop| !is_open && !self.is_at_home_on(doc, run, *laptop)).collect();
         let instead = "take back the whole run, or name its passages";
         self.step_all_saved(doc, request, laptops, (&format!("more of run {run}"), instead))
+    }
+
+    /// Only then can a holder have forgotten what a guest wrote in it. Otherwise each restart would stop reverts by clause
+    /// until all laptops that pin the document had been opened.
+    fn may_have_been_open_at_a_start(&self, doc: DocId, run: RunId) -> bool {
+        let begun_ms = self.docs[&doc].in_memory().document.signature(run).map_or(0, |begun| begun.time_ms);
+        let mut holders = self.servers_holding(doc).into_iter().filter_map(|peer| self.member(peer));
+        !self.has_checked_close(doc, run) && holders.any(|holder| holder.life.started_ms >= begun_ms)
+    }
+
+    /// Whether a laptop that cannot be asked may have taken anyone's edits.
+    pub fn has_unlinked_laptop(&self, doc: DocId) -> bool {
+        self.docs.contains_key(&doc) && self.laptops_holding(doc).iter().any(|it| !self.links.open.contains_key(it))
     }
 
     /// For a revert that spares what has been accepted, which anyone can have done anywhere.
@@ -211,6 +226,12 @@ impl Node {
             }
             RevertScope::Span { first, last } => {
                 require!(self.step_version(doc, request, &[first.head(), last.head()].into_iter().collect()));
+                if let Err(retract_text::Error::Missing(_)) = self.loaded(doc)?.document.check_span(first) {
+                    self.poll_replicas(doc, request);
+                    let what =
+                        "this peer lacks edits that the run had when it was listed, or got them after later ones";
+                    return self.missing(request, || format!("{what}; read the run here, or take back all of it"));
+                }
                 Selection::Span { first: *first, last: *last }
             }
             RevertScope::Passages { run, ids } => {

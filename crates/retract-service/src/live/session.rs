@@ -388,6 +388,7 @@ impl Session {
             && handle.read(|document| Ok(races_automatic_close(document, run, base))).await?
         {
             resumed.is_in_doubt = resumed.is_in_doubt
+                || handle.api.core.peek(|node| node.has_unlinked_laptop(doc))
                 || Box::pin(handle.try_request(Need::WholeRun { doc, run }, ASKING_MS)).await?.is_err();
             let overlooked = resumed.is_in_doubt.then_some(run);
             let again = |node: &mut Node, now| {

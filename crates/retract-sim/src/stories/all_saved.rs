@@ -413,7 +413,7 @@ fn the_new_disk_of_a_server_that_never_held_the_document_holds_up_nothing() {
 }
 
 #[test]
-fn an_agents_clause_waits_for_nobodys_laptop_and_a_sparing_sweep_does() {
+fn a_sparing_sweep_waits_for_a_laptop() {
     play(3, async |scene| {
         if scene.ask == Ask::Clause {
             return;
@@ -425,10 +425,71 @@ fn an_agents_clause_waits_for_nobodys_laptop_and_a_sparing_sweep_does() {
         let sweep = Request::post("/v1/sweeps", json!({"author": "agent", "spare_accepted": true}));
         assert!(!scene.ada.require::<Sweep>(peer, &sweep).await.unwrap().complete);
         assert!(scene.read(peer).await.text.contains("90 days"));
-        let revert = Request::post_in(scene.doc, "/reverts", json!({"run": scene.run, "clause": "2"}));
-        assert!(scene.ada.require::<RevertReply>(peer, &revert).await.unwrap().saved);
-        assert_eq!(scene.read(peer).await.text, ORIGINAL);
     });
+}
+
+/// An agent's run that began on a server, on Ada's laptop.
+async fn guests_run(scene: &Scene) -> (Scene, Client) {
+    let (agent, open) =
+        (Client::new(&scene.sim, "agent", Kind::Agent), Request::post_in(scene.doc, "/runs", json!({})));
+    let run = agent.require::<RunOpened>(scene.homes[0], &open).await.unwrap().run;
+    let scene = Scene { run, sim: scene.sim.clone(), ada: scene.ada.clone(), ..*scene };
+    scene.edit(&agent, scene.homes[0], "Pay", "Settle").await;
+    pass(&scene.sim, 5).await;
+    (scene, agent)
+}
+
+async fn expect_guests_revert(scene: &Scene, wait_ms: u64) {
+    assert!(scene.revert(scene.homes[0], wait_ms).await.unwrap().saved);
+    assert_eq!(scene.read(scene.homes[0]).await.text, ORIGINAL.replace("30", "90"));
+}
+
+#[test]
+fn what_a_guest_has_saved_on_a_laptop_is_waited_for_also_if_its_server_has_lost_it() {
+    for is_lost in [false, true] {
+        play_one(3, Ask::Clause, async move |scene| {
+            let ((scene, agent), office) = (guests_run(scene).await, [scene.laptop, scene.homes[2]]);
+            cut_off(&scene.sim, &office, 1);
+            scene.edit(&agent, scene.laptop, "2 percent", "9 percent").await;
+            if is_lost {
+                scene.stop(scene.laptop);
+                replace_disk(&scene.sim, scene.homes[2]);
+                cut_off(&scene.sim, &office, -1);
+            }
+            pass(&scene.sim, 15).await;
+            scene.expect_refusal(scene.homes[0]).await;
+            if is_lost {
+                scene.start(scene.laptop)
+            } else {
+                cut_off(&scene.sim, &office, -1)
+            }
+            expect_guests_revert(&scene, 10_000).await;
+        });
+    }
+}
+
+#[test]
+fn a_laptop_that_was_shut_as_the_servers_restarted_holds_up_no_guests_run_that_had_closed_or_began_since() {
+    for has_closed in [false, true] {
+        play_one(3, Ask::Clause, async move |scene| {
+            let mut closed = None;
+            if has_closed {
+                let (scene, agent) = guests_run(scene).await;
+                let close = Request::post_in(scene.doc, &format!("/runs/{}/close", scene.run), json!({}));
+                agent.require::<Value>(scene.homes[0], &close).await.unwrap();
+                pass(&scene.sim, 10).await;
+                closed = Some(scene);
+            }
+            scene.stop(scene.laptop);
+            for peer in scene.homes {
+                scene.stop(peer);
+                scene.start(peer);
+                pass(&scene.sim, 10).await;
+            }
+            let scene = if let Some(closed) = closed { closed } else { guests_run(scene).await.0 };
+            expect_guests_revert(&scene, 1_000).await;
+        });
+    }
 }
 
 #[test]

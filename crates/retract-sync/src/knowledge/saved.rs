@@ -51,11 +51,13 @@ pub(crate) struct Round {
     apart: BTreeSet<(PeerId, PeerId)>,
     /// It is about a run whose close [has been checked](super::ends).
     pub has_ended: bool,
+    /// The laptops that can hide its work only together with a silent server, and not because a holder has forgotten it.
+    pub unawaited: Vec<PeerId>,
 }
 
 impl Round {
     pub fn new(asked: Stamp) -> Self {
-        Self { asked, doubted: BTreeSet::new(), apart: BTreeSet::new(), has_ended: false }
+        Self { asked, doubted: BTreeSet::new(), apart: BTreeSet::new(), has_ended: false, unawaited: Vec::new() }
     }
 }
 
@@ -83,11 +85,12 @@ impl Node {
             .retain(|&peer| !(self.links.is_laptop(peer) && self.link_may_write(peer, doc)) || is_silent(self, peer));
 
         // What others have forgotten of such a run is here. A laptop can have gone on with it, though.
-        let has_ended = round.has_ended && laptops.iter().all(|laptop| is_patient && awaited.contains(laptop));
+        let writers = || laptops.iter().filter(|laptop| !round.unawaited.contains(laptop));
+        let has_ended = round.has_ended && writers().all(|laptop| is_patient && awaited.contains(laptop));
         let is_here = |server: PeerId| has_ended && !self.may_hold_own_loss(server);
         let hiders = servers.iter().copied().filter(|it| !is_here(*it) && self.may_have_only_copy(doc, *it));
         let mut hiders = BTreeSet::from_iter(hiders);
-        hiders.extend(laptops.iter().filter(|laptop| self.is_awaited_for(doc, **laptop)));
+        hiders.extend(writers().filter(|laptop| self.is_awaited_for(doc, **laptop)));
         hiders.extend(self.forgotten_strangers(doc));
         round.doubted.extend(&hiders);
         if is_patient && !awaited.is_empty() {
