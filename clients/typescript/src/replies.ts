@@ -1797,6 +1797,10 @@ export interface Sweep {
   unreachable: string[];
 }
 export interface SweptDoc {
+  /**
+   * What is saved of that. Pass it as `after`, like a write's `Retract-After`, to read no text from before it.
+   */
+  after?: string;
   doc: string;
   /**
    * How many edits `runs` hold.

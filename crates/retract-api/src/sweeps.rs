@@ -144,6 +144,10 @@ pub struct SweptDoc {
     #[schema(required = true)]
     pub spots: Vec<Spot>,
     pub saved: bool,
+    /// What is saved of that. Pass it as `after`, like a write's `Retract-After`, to read no text from before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub after: Option<String>,
     /// Why it `failed`.
     #[schema(required = true)]
     pub error: Option<Error>,

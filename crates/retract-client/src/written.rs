@@ -24,6 +24,11 @@ impl Written {
         lock(&self.0).clear();
     }
 
+    /// For a write that no handle has made, such as a sweep's.
+    pub fn include(&self, version: &str) {
+        self.note(version, "");
+    }
+
     /// A saved `version` takes the place of those that it holds.
     pub(crate) fn note(&self, version: &str, holds: &str) {
         let mut versions = lock(&self.0);

@@ -13,6 +13,9 @@ use super::extract::parse_version;
 use super::failure::Result;
 use super::message::Response;
 
+/// Edits that name one base do not build on each other, so each adds a head. Past so many, a write joins them.
+pub const MOST_HEADS: usize = 32;
+
 pub fn parse_after(text: &str) -> Result<Version> {
     let versions = text.split(',').map(|version| parse_version("after", version)).collect::<Result<Vec<_>>>()?;
     Ok(versions.iter().flat_map(Version::heads).copied().collect())
@@ -31,9 +34,13 @@ impl NextAfter {
         *next = Some(others.chain([saved.head()]).collect());
     }
 
+    pub fn text(&self) -> Option<String> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).as_ref().map(Version::to_string)
+    }
+
     pub fn add_to(&self, response: &mut Response) {
-        if let Some(next) = &*self.0.lock().unwrap_or_else(PoisonError::into_inner) {
-            let value = HeaderValue::try_from(next.to_string()).expect("a version is URL-safe");
+        if let Some(next) = self.text() {
+            let value = HeaderValue::try_from(next).expect("a version is URL-safe");
             response.headers_mut().insert(headers::AFTER, value);
         }
     }

@@ -8,7 +8,7 @@ use retract_api::{Code, Read, Tries};
 use retract_sync::{Deed, Denial, DocId, Need, Node, Outcome, Time, Try};
 use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
-use super::after::{NextAfter, parse_after};
+use super::after::{MOST_HEADS, NextAfter, parse_after};
 use super::agreeing::Sender;
 use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
@@ -219,14 +219,35 @@ impl Handle {
     /// Waits for the change that this request has made.
     pub async fn saved(&self, change: ChangeId, wait_ms: u64) -> Result<bool> {
         self.note_written();
-        let is_saved = saved(&self.api, self.doc, change, wait_ms).await?;
-        if let (after, Some(next)) = &self.after
-            && is_saved
-        {
+        let (after, Some(next)) = &self.after else { return saved(&self.api, self.doc, change, wait_ms).await };
+        let join = (after.heads().len() > MOST_HEADS).then(|| self.join_all()).flatten();
+        let note = |change| {
             let note = |node: &mut Node, now| node.read(now, self.doc, |it| next.note(Some(it), after, change));
             self.api.core.with(note).unwrap_or_else(|_| next.note(None, after, change));
+        };
+        let is_saved = saved(&self.api, self.doc, change, wait_ms).await?;
+        if is_saved {
+            note(change);
+            if let Some(join) = join
+                && matches!(Box::pin(saved(&self.api, self.doc, join, wait_ms)).await, Ok(true))
+            {
+                note(join);
+            }
         }
         Ok(is_saved)
+    }
+
+    /// Writes an empty change that builds on all others. It travels with the request's own.
+    fn join_all(&self) -> Option<ChangeId> {
+        self.api.core.with(|node, now| {
+            let signature = node.sign(now, &self.caller.writer(), "");
+            node.write(now, self.doc, |document| document.set_attributes(&[], &signature, None)).ok()
+        })
+    }
+
+    /// For a request whose reply is about many documents. The result gathers what this handle saves.
+    pub fn gather_saved(&mut self) -> NextAfter {
+        self.after.1.insert(NextAfter::default()).clone()
     }
 
     /// Only a request's first job can be refused, so that no worker's time is spent in vain.

@@ -9,6 +9,20 @@ use crate::{DocId, Error, Node, Time, Writer};
 /// More than the writers who type in one document at the same moment leave.
 const MOST_LOOSE_ENDS: usize = 64;
 
+/// Makes a change that has to follow another at once.
+pub(crate) type Sequel = fn(&mut Document, &Signature) -> Result<Written, retract_text::Error>;
+
+/// For the document's newest change, on the peer that made it.
+pub(crate) fn sequel_of(document: &Document, written: &Written) -> Option<Sequel> {
+    written.change.as_ref()?;
+    if document.has_outgrown() {
+        return Some(Document::release_outgrown);
+    }
+    // Edits that all name one base would otherwise make the version longer with each.
+    let join: Sequel = |document, signature| document.set_attributes(&[], signature, None);
+    (document.loose_ends() > MOST_LOOSE_ENDS).then_some(join)
+}
+
 impl Node {
     /// `look` must not add changes. It gets the document mutably because a look at the past moves its checkout.
     pub fn read<T>(&mut self, now: Time, doc: DocId, look: impl FnOnce(&mut Document) -> T) -> Result<T, Error> {
@@ -29,20 +43,16 @@ impl Node {
     ) -> Result<ChangeId, Error> {
         self.enter(now);
         self.check_writable()?;
-        let (written, is_frayed, has_outgrown) = self.work_on(doc, |document| {
-            let written = make(document)?;
-            let is_frayed = written.change.is_some() && document.loose_ends() > MOST_LOOSE_ENDS;
-            let has_outgrown = written.change.is_some() && document.has_outgrown();
-            Ok::<_, Error>((written, is_frayed, has_outgrown))
-        })??;
-        let id = self.with(doc, |replica, cx| replica.publish(cx, written)).ok_or(Error::NotOpen)?;
-        if has_outgrown {
-            self.follow_up(doc, id.run, Document::release_outgrown);
-        } else if is_frayed {
-            // Edits that all name one base would otherwise make the version longer with each.
-            self.follow_up(doc, id.run, |document, signature| document.set_attributes(&[], signature, None));
-        }
-        Ok(id)
+        let written = self.work_on(doc, make)??;
+        self.publish(doc, written).ok_or(Error::NotOpen)
+    }
+
+    /// Logs and pushes a change that was just made here, and writes what must follow it.
+    fn publish(&mut self, doc: DocId, written: Written) -> Option<ChangeId> {
+        let sequel = sequel_of(&self.loaded(doc)?.document, &written);
+        let id = self.with(doc, |replica, cx| replica.publish(cx, written))?;
+        sequel.and_then(|sequel| self.follow_up(doc, id.run, sequel));
+        Some(id)
     }
 
     /// Takes in some changes that a copy of the document has made. If the disk refuses them, none is written.
@@ -51,7 +61,7 @@ impl Node {
         self.check_writable()?;
         changes.into_iter().try_for_each(|change| {
             let written = self.work_on(doc, |document| document.take_over(change, None))??;
-            self.with(doc, |replica, cx| _ = replica.publish(cx, written)).ok_or(Error::NotOpen)
+            self.publish(doc, written).map(|_| ()).ok_or(Error::NotOpen)
         })
     }
 
@@ -86,12 +96,7 @@ impl Node {
 
     /// Writes a change that builds on all the others, in the name of the run's author.
     #[cold]
-    fn follow_up(
-        &mut self,
-        doc: DocId,
-        run: RunId,
-        make: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error>,
-    ) -> Option<ChangeId> {
+    pub(crate) fn follow_up(&mut self, doc: DocId, run: RunId, make: Sequel) -> Option<ChangeId> {
         let Signature { author, kind, token, .. } = self.document(doc).ok()?.signature(run)?.clone();
         let signature = self.sign(self.now, &Writer { author, kind, token }, "");
         self.write_after(doc, |document| make(document, &signature))

@@ -8,7 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use retract_client::{Client, Doc, Written};
+use retract_client::{Client, Doc, Written, api};
 
 /// Each with what its file has.
 type Documents = HashMap<String, (Written, Option<String>)>;
@@ -32,12 +32,23 @@ impl Memory {
 
     /// A handle whose calls come after all that is remembered of the document.
     pub fn doc(&self, client: &Client, id: &str) -> Doc {
+        client.doc(id).sharing(&self.written(id))
+    }
+
+    /// A sweep writes through no handle.
+    pub fn note_sweep(&self, sweep: &api::Sweep) {
+        for doc in &sweep.docs {
+            doc.after.iter().for_each(|after| self.written(&doc.doc).include(after));
+        }
+    }
+
+    fn written(&self, id: &str) -> Written {
         let mut documents = self.documents();
         let (written, _) = documents.entry(id.into()).or_insert_with(|| {
             let stored = self.folder.as_ref().and_then(|folder| fs::read_to_string(folder.join(file_name(id))).ok());
             (Written::resumed(stored.as_deref().unwrap_or_default()), stored)
         });
-        client.doc(id).sharing(written)
+        written.clone()
     }
 
     /// The writes stand whether or not this succeeds.

@@ -1188,6 +1188,7 @@ class SweptDoc:
     spots: list[Spot]
     saved: bool
     error: Failure | None
+    after: str | None
 
 
 @dataclass(frozen=True)

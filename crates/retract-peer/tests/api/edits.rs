@@ -226,3 +226,18 @@ fn a_base_far_in_the_past_works_like_any_other() {
     let expected = format!("!ab{}{}", CONTRACT.replace("England", "Wales"), "x".repeat(60_000));
     assert!(cluster.settled_text(&doc) == expected && live.text() == expected);
 }
+
+#[test]
+fn edits_with_one_base_keep_their_clients_after_short() {
+    let cluster = Cluster::start(3);
+    let (doc, agent) = (cluster.document(&"word ".repeat(80)), cluster.agent(0));
+    let (run, base) = (agent.open_run(&doc), agent.version(&doc));
+    let mut after = base.clone();
+    for word in 0..80 {
+        let edit = json!({"run": run, "base": base, "edits": [{"at": 5 * word, "delete": 4, "insert": "term"}]});
+        let reply = agent.post(&format!("{doc}/edits?after={after}"), edit);
+        after = reply.headers["retract-after"].to_str().unwrap().to_owned();
+        assert!(after.len() < 1_000, "after {word} edits");
+    }
+    assert_eq!(agent.get(&format!("{doc}?at={after}")).ok()["text"], "term ".repeat(80));
+}

@@ -32,6 +32,7 @@ pub fn pending(doc: DocId, title: String) -> SweptDoc {
         kept,
         spots,
         saved: false,
+        after: None,
         error,
     }
 }
@@ -60,7 +61,7 @@ pub(super) async fn take_step(
     request: SweepStep,
 ) -> Result<SweptDoc> {
     request.key.iter().try_for_each(|key| check_name("key", key))?;
-    let handle = match &request.seen {
+    let mut handle = match &request.seen {
         Some(seen) => Handle::open_as_of(api, caller, doc, read, seen).await?,
         None => Handle::open(api.clone(), caller.clone(), doc, read).await?,
     };
@@ -73,8 +74,10 @@ pub(super) async fn take_step(
         Some(scope) => parse_scope(scope)?,
         None => plan.sightings(api).await?.iter().map(|sighting| sighting.of(doc)).collect(),
     };
+    let saved = handle.gather_saved();
     let visit = Visit { handle: &handle, plan, scope, wait: wait_ms(request.wait_ms) };
-    visit.make((request.action, request.key.as_deref())).await
+    let swept = visit.make((request.action, request.key.as_deref())).await?;
+    Ok(SweptDoc { after: saved.text(), ..swept })
 }
 
 struct Visit<'a> {

@@ -26,6 +26,7 @@ mod revoking;
 mod service;
 mod sickness;
 mod steering;
+mod steps;
 mod sweeps;
 mod twins;
 mod walks;

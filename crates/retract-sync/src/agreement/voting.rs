@@ -1,10 +1,11 @@
 //! A holder's answers about a key, and the writing of the plan that is chosen.
 
-use retract_text::{ChangeId, Head, KeyName, Version};
+use retract_text::{Change, ChangeId, Head, KeyName, RunId, Version};
 
 use super::CaseId;
 use super::ballots::{Ballot, KeyMessage, List, Plan, Vote};
 use crate::catch_up::CatchUp;
+use crate::editing::{Sequel, sequel_of};
 use crate::replica::{Context, Replica};
 use crate::reverts::resizes;
 use crate::{DocId, Node, PeerId};
@@ -152,28 +153,35 @@ impl Node {
 
     /// Only the proposer pushes the change, for those who had no vote. A plan that the document refuses ends here too.
     pub(super) fn write_plan(&mut self, id: CaseId, plan: &Plan, is_proposer: bool) {
-        self.with(id.0, |replica, cx| match is_proposer {
-            true => _ = replica.publish_plan(cx, plan),
-            false => replica.receive(cx, plan.changes()),
-        });
+        if is_proposer {
+            let mut changes = plan.changes();
+            while let Some(Some((run, sequel))) = self.with(id.0, |replica, cx| replica.publish_plan(cx, &mut changes))
+            {
+                self.follow_up(id.0, run, sequel);
+            }
+        } else {
+            self.with(id.0, |replica, cx| replica.receive(cx, plan.changes()));
+        }
         self.close_case(id);
     }
 }
 
 impl Replica {
-    /// In a push of its own, since the logical time moves on before and after.
-    fn publish_plan(&mut self, cx: &mut Context, plan: &Plan) -> Option<()> {
+    /// In a push of its own, since the logical time moves on before and after. It stops at a change that needs a sequel.
+    fn publish_plan(&mut self, cx: &mut Context, plan: &mut impl Iterator<Item = Change>) -> Option<(RunId, Sequel)> {
+        let mut due = None;
         cx.clock.stamp();
-        for change in plan.changes() {
+        while let Some(change) = due.is_none().then(|| plan.next()).flatten() {
             let loaded = self.loaded_mut()?;
             let written = loaded.document.take_over(change, None).ok()?;
             if resizes(&written.patches) {
                 loaded.resizing_revert = Some(written.id);
             }
+            due = sequel_of(&loaded.document, &written).map(|sequel| (written.id.run, sequel));
             self.publish(cx, written);
         }
         cx.clock.stamp();
         self.answer_confirms(cx);
-        Some(())
+        due
     }
 }

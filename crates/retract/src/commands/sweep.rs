@@ -159,12 +159,14 @@ async fn follow(
 ) -> Result<ExitCode> {
     let progress = |sweep: &api::Sweep| sweep.docs.iter().filter(|doc| doc.state == goal && doc.saved).count();
     let mut wait_ms = FIRST_WAIT_MS;
+    context.memory.note_sweep(&sweep);
     while !sweep.complete {
         let (before, began) = (progress(&sweep), Instant::now());
         anstream::eprintln!("{} of {} done", grouped(before as u64), count(sweep.docs.len(), "document"));
         // Each step looks at every document again, so the waits double to keep that work in proportion.
         wait_ms = (2 * wait_ms).min(api::limits::WAIT_MS);
         sweep = step(api::Wait { wait_ms: Some(wait_ms) }).await?;
+        context.memory.note_sweep(&sweep);
         let more_time_may_help = began.elapsed() >= Duration::from_millis(wait_ms) && wait_ms < api::limits::WAIT_MS;
         if progress(&sweep) <= before && !more_time_may_help {
             break;
