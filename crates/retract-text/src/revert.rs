@@ -427,6 +427,7 @@ impl View<'_> {
         let meant = Some(self.levels_decided(about)).filter(|it| !it.is_empty());
         let meant = meant.unwrap_or_else(|| history.levels_found(about));
         let undone_by = by_level.or_else(|| self.level_writer(cancelled_by?));
+        let is_redo_that_found = about != run && !history.levels_found(run).is_empty();
         let opening = &history.run(run).opening;
         Some(RevertInfo {
             revert,
@@ -435,7 +436,7 @@ impl View<'_> {
             undoes: if let Role::Undo(undone) = opening.role { Some(undone) } else { None },
             runs: named.iter().map(|&(target, _)| name(target)).collect(),
             whole: targets().all(|target| target.edits.is_empty()),
-            takes_back: levels.iter().any(|&(_, level)| level % 2 == 1) || !holds.is_empty(),
+            takes_back: levels.iter().any(|&(_, level)| level % 2 == 1) || !holds.is_empty() || is_redo_that_found,
             redundant: done.iter().all(done_before),
             reverted: !holds.is_empty() || meant.iter().all(|&(target, _)| self.stands_reverted(target)),
             lifts: self.steps_lifted(run).map(|step| history.run(step).id).collect(),

@@ -79,7 +79,7 @@ impl Document {
             } else if self.is_step(name) {
                 cancelled.extend((!standing.contains(&run)).then(|| Target::whole(run)));
             } else if self.is_taken_back(name) {
-                found.extend(self.parts_to_hold(run));
+                found.extend(self.parts_to_hold(run, matches!(selection, Selection::Unaccepted(_))));
             }
         }
         let mut raised = |target: Target| {
@@ -91,15 +91,18 @@ impl Document {
 
     /// The names under which a take-back holds a run that it finds taken back in parts. They are not those of restores,
     /// whose undos lift nobody's revert.
-    fn parts_to_hold(&self, run: RunIx) -> Vec<Target> {
+    fn parts_to_hold(&self, run: RunIx, spares_accepted: bool) -> Vec<Target> {
+        let sparing = |part: Target| if spares_accepted { self.unaccepted(part) } else { Some(part) };
         if self.held_parts(run).all(|part| self.is_named_by_restore(part)) {
-            return vec![Target::whole(run)];
+            return Vec::from_iter(sparing(Target::whole(run)));
         }
         let apart = |part: &Target| match self.is_named_by_restore(part) {
-            true => Target { edits: self.view().steps_in(part), ..*part },
-            false => part.clone(),
+            true => Some(Target { edits: self.view().steps_in(part), ..*part })
+                .filter(|it| !it.edits.is_empty())
+                .and_then(sparing),
+            false => Some(part.clone()),
         };
-        let mut parts = Vec::from_iter(self.held_parts(run).map(apart).filter(|part| !part.edits.is_empty()));
+        let mut parts = Vec::from_iter(self.held_parts(run).filter_map(apart));
         parts.sort_by_cached_key(|part| self.history.passage_id(&part.edits));
         parts.dedup();
         parts

@@ -39,7 +39,7 @@ pub struct RevertInfo {
     pub reverted: bool,
     /// For a take-back and its undos, the steps that it cancelled.
     pub lifts: Vec<RunId>,
-    /// For a take-back, the runs and steps that it found taken back.
+    /// For a take-back or a redo, the runs and steps that it found taken back.
     pub found: Vec<RunId>,
     /// Those of `runs` in which what it took back stands so now, and those that it found taken back and now holds alone.
     /// None once it is cancelled.

@@ -197,21 +197,27 @@ fn what_an_old_disk_has_forgotten_is_waited_for_there_and_at_the_other_home() {
     });
 }
 
+/// With so many others out, a home saves with the next two and forgets it. Gives two homes, and those two.
+async fn forget_strangers(scene: &Scene, out: usize) -> ([usize; 2], [usize; 2]) {
+    let order = scene.succession();
+    let (witness, second, strangers) = (order[0], order[1], [order[out + 1], order[out + 2]]);
+    let (old, others) = (scene.disk(witness), [&order[1..=out], &[scene.laptop]].concat());
+    others.iter().for_each(|peer| scene.stop(*peer));
+    pass(&scene.sim, GRACE_SECONDS + 15).await;
+    scene.save_on(witness).await;
+    strangers.into_iter().for_each(|peer| scene.stop(peer));
+    scene.put_back(witness, old);
+    others.iter().for_each(|peer| scene.start(*peer));
+    pass(&scene.sim, 10).await;
+    ([witness, second], strangers)
+}
+
 #[test]
 fn so_is_what_it_saved_with_holders_that_it_alone_had_seated() {
     // The more are out, the further along the ring the strangers are.
     for (servers, out) in [(5, 2), (14, 2), (LARGE, 2), (LARGE, 9)] {
         play(servers, async move |scene| {
-            let order = scene.succession();
-            let (witness, second, strangers) = (order[0], order[1], [order[out + 1], order[out + 2]]);
-            let (old, others) = (scene.disk(witness), [&order[1..=out], &[scene.laptop]].concat());
-            others.iter().for_each(|peer| scene.stop(*peer));
-            pass(&scene.sim, GRACE_SECONDS + 15).await;
-            scene.save_on(witness).await;
-            strangers.into_iter().for_each(|peer| scene.stop(peer));
-            scene.put_back(witness, old);
-            others.iter().for_each(|peer| scene.start(*peer));
-            pass(&scene.sim, 10).await;
+            let ([witness, second], strangers) = forget_strangers(scene, out).await;
             scene.expect_refusal(witness).await;
             scene.expect_refusal(second).await;
             strangers.into_iter().for_each(|peer| scene.start(peer));
@@ -219,6 +225,15 @@ fn so_is_what_it_saved_with_holders_that_it_alone_had_seated() {
             scene.expect_revert(witness, 10_000).await;
         });
     }
+}
+
+#[test]
+#[should_panic = "it is applied in part"]
+fn and_with_those_beyond_the_first_fifteen_in_line() {
+    play_one(2 * LARGE, Ask::Clause, async |scene| {
+        let ([witness, _], _) = forget_strangers(scene, 17).await;
+        assert!(scene.revert(witness, 3_000).await.is_err(), "it is applied in part");
+    });
 }
 
 #[test]

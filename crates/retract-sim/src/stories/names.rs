@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::claims::cut_off;
 use super::keys::{ask, edited, keyed, quote};
-use super::{TERMS, pass, play, terms, texts};
+use super::{TERMS, create, pass, play, play_on, setup, terms, texts};
 use crate::calls::{Client, Request};
 use crate::world::MS;
 
@@ -182,5 +182,19 @@ fn a_copy_that_gave_way_is_not_listed() {
         pass(sim, 6).await;
         assert_eq!(texts(ada, doc).await, ["Remit in 30 days."; 3]);
         assert_eq!(Vec::from_iter(history(ada, doc).await.into_iter().map(|it| it.revert)), [step_of(&first)]);
+    });
+}
+
+#[test]
+#[should_panic = "they have two names"]
+fn tries_that_are_saved_on_both_sides_of_a_cut_have_one_name() {
+    play_on(5, setup(Default::default(), Default::default()), async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 5})).await;
+        let request = keyed(doc, "/reverts", "k", json!({"run": edited(sim, doc).await.run, "include_unseen": true}));
+        pass(sim, 2).await;
+        cut_off(sim, &[0, 1], 1);
+        let receipts = join_all([0, 2].map(async |peer| ask(ada, peer, &request, "").await.result.unwrap())).await;
+        assert!(receipts.iter().all(|it| it["saved"] == true));
+        assert!(step_of(&receipts[0]) == step_of(&receipts[1]), "they have two names");
     });
 }
