@@ -14,3 +14,4 @@
 
 - **Tests:** `tests::spans::a_listed_span_*` and `a_replica_takes_a_listed_span_*` in the engine, and `a_listed_span_waits_for_all_the_edits_that_named_one_base`.
 - **Cost:** two new refusals, both 409 `missing_changes`. A peer finds the listed edits as the first that reached it, so it refuses if a later edit of the run overtook one of them on the way. And a peer of an earlier release refuses such a span.
+- **Left:** a run that an earlier release began is listed as it was, since stored replies must not change. It cannot go on, but a peer that has lacked its edits since before the upgrade still takes a part.

@@ -46,7 +46,11 @@ impl Document {
         let (history, run) = (&self.history, self.history.find_run(info.run).ok()?);
         let (first, last, whole) = (info.first?, info.last?, Target::whole(run));
         let holds_all = |span: Target| self.view().steps_in(&span) == self.view().steps_in(&whole);
-        if history.run(run).chains.len() == 1 || (first.seq > 0 && self.span_target(&first, &last).is_ok_and(holds_all))
+        // A run of an earlier release takes no more edits, and keeps the name that it was listed with.
+        let is_old = history.run(run).opening.rules < 7;
+        if is_old
+            || history.run(run).chains.len() == 1
+            || (first.seq > 0 && self.span_target(&first, &last).is_ok_and(holds_all))
         {
             return Some(first);
         }
