@@ -49,6 +49,7 @@
 //! | Then, or 2 s after the last write | The replicas' disks hold the same document, with every saved change. New homes get 5 s from when a dead machine is given up on. |
 //! | After repair | Three machines hold each document, drains have ended, no peer reports a worry, and every history rehashes |
 //! | One run in ten | Backups restore to a new cluster with the same versions, runs and reports |
+//! | After that, and after a last restart and a write | No text has changed |
 //! | The end | The clients' record passes the independent checker |
 //! | The end, for words | All replicas give the same text, authorship, runs, passages, reverts, reports, places and access. No agent's edit shows twice, and no refusal left a word or a run. Removals, revocations and complete sweeps hold. |
 //!

@@ -205,15 +205,18 @@ impl Scenario {
         // new cluster's list of holders may have been added.
         if sim.chance(0.1) {
             let before = Vec::from_iter(docs.iter().map(|doc| (*doc, sim.world().final_copy(*doc).version())));
+            let texts = texts_of(&sim, &docs);
             self.restore_to_new_cluster(&mut sim.world());
             self.await_repair(&sim, &docs, "a restore").await;
             read_every_replica(&sim, &desks, &firm, &docs).await;
+            require_texts(&sim, texts, "a restore");
             inspector.check_wall().await;
             before.into_iter().for_each(|(doc, version)| sim.world().overlook_new_holders(doc, &version));
         }
         if self.files > 0 {
             lose_a_machine(&sim, self.setup.tuning.grace_ms * MS).await;
         }
+        check_loading(&sim, &Vec::from_iter(firm.matters.iter().map(|it| it.doc()))).await;
     }
 
     async fn await_repair(&self, sim: &Sim, docs: &[DocId], after: &str) {
@@ -299,6 +302,40 @@ async fn check_convergence(sim: &Sim) {
     sim.wait_for(u64::MAX, 50 * MS, is_due).await;
     let divergence = sim.world().find_divergence();
     divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
+}
+
+fn texts_of(sim: &Sim, docs: &[DocId]) -> Vec<(DocId, String)> {
+    let world = sim.world();
+    let fullest =
+        |doc| world.replicas(doc).into_iter().map(|it| world.peers[it].durable(doc)).max_by_key(|it| it.operations());
+    docs.iter().filter_map(|&doc| Some((doc, fullest(doc)?.text()))).collect()
+}
+
+fn require_texts(sim: &Sim, texts: Vec<(DocId, String)>, after: &str) {
+    let docs = Vec::from_iter(texts.iter().map(|(doc, _)| *doc));
+    if let Some((before, now)) = texts.into_iter().zip(texts_of(sim, &docs)).find(|(before, now)| before != now) {
+        sim.world().fail(format!("after {after}, {before:?} has become {now:?}"));
+    }
+}
+
+/// Loading never changes the text, also once a write has made the server look at the document.
+async fn check_loading(sim: &Sim, docs: &[DocId]) {
+    let admin = Client::new(sim, "operator", Kind::Admin);
+    for &doc in docs {
+        sim.sleep(SECOND..SECOND + 1).await;
+        let texts = texts_of(sim, &[doc]);
+        let mut homes = Vec::from_iter(sim.world().replicas(doc));
+        homes.retain(|&it| !sim.world().peers[it].is_laptop());
+        let Some(home) = sim.world().pick(homes) else { continue };
+        sim.world().stop(home, true);
+        sim.world().start(home);
+        sim.sleep(SECOND..SECOND + 1).await;
+        let rename = Request::post_in(doc, "/rename", json!({"title": "Signed"}));
+        let is_written = admin.ask::<serde_json::Value>(home, &rename, None).await.result.is_ok();
+        sim.sleep(SECOND..SECOND + 1).await;
+        require_texts(sim, texts, "a restart");
+        sim.world().count("texts held against a restart and a write", is_written.into());
+    }
 }
 
 /// Otherwise a peer could close one between two of the final reads.

@@ -140,7 +140,7 @@ impl Node {
     pub(crate) fn document(&mut self, doc: DocId) -> Result<&mut Document, Error> {
         let level = self.level();
         let document = self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.document(self.now)?;
-        document.allow_relisting(level >= crate::Level::SECOND);
+        level.govern(document);
         Ok(document)
     }
 

@@ -4,7 +4,7 @@ use retract_text::{Change, Head, Version};
 
 use crate::contacts::Reach;
 use crate::provenance::Verdict;
-use crate::replica::{Answer, Progress, Replica, Reply};
+use crate::replica::{Answer, Context, Progress, Replica, Reply};
 use crate::wire::{DocMessage, Quality, Slice, Stamp};
 use crate::{DocId, Node, PeerId};
 
@@ -97,7 +97,8 @@ impl Node {
         };
         let changes = changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
         if self.links.is_server(from) {
-            self.with(doc, |replica, cx| replica.take_from_server(cx, |replica, cx| replica.receive(cx, changes)));
+            let take = |replica: &mut Replica, cx: &mut Context| replica.take_slice(cx, from, changes, &progress);
+            self.with(doc, |replica, cx| replica.take_from_server(cx, take));
         } else if self.vet_slice(from, doc, (stamp, is_last), changes, evidence.map(|it| *it)) == Verdict::Refused {
             let end = if let Progress::Ended(end, _) = progress { Some(end) } else { None };
             self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc, end));

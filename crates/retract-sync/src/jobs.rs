@@ -111,7 +111,9 @@ impl Job {
             },
             Work::Export { doc, job, document, .. } => Product::Exported { doc, job, bytes: document.save() },
             Work::Check { doc, bytes, .. } => Product::Checked { doc, built: check(&bytes), bytes },
-            Work::Merge { plan, document, theirs, .. } => Product::Merged { plan, merged: merge(*document, &theirs) },
+            Work::Merge { plan, document, theirs, .. } => {
+                Product::Merged { plan, merged: merge(*document, &theirs, plan) }
+            }
         })
     }
 }
@@ -144,6 +146,8 @@ fn build(stored: Stored) -> Built {
     built.salvage = retract_store::receive_in_any_order(&mut built.document, changes, |error| refused.push(error));
     undecoded.iter().chain(&refused).for_each(|error| built.note(error));
     built.damaged |= !built.salvage.is_empty();
+    // A race's repair shares the record of the change that called for it.
+    built.document.note_all_judged();
     built.summary = Summary::of(&built.document);
     built
 }

@@ -7,6 +7,7 @@
 
 use std::fmt;
 
+use retract_text::Document;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Credential, Member, Node, PeerId, Time};
@@ -23,6 +24,16 @@ impl Level {
     pub const THIRD: Self = Self(3);
     /// The highest that this release knows. `docs/upgrading.md` says what each holds, and how to add one.
     pub const NEWEST: Self = Self::THIRD;
+
+    /// Has a document write only what every server of this level reads as it is meant.
+    pub(crate) fn govern(self, document: &mut Document) {
+        document.allow_relisting(self >= Self::SECOND);
+        document.number_steps_by(match self {
+            Self::FIRST => Some(5),
+            Self::SECOND => Some(6),
+            _ => None,
+        });
+    }
 }
 
 impl fmt::Display for Level {

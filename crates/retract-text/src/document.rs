@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::checkout::{Checkout, View, Watch};
 use crate::history::{Cuts, History, add_cut};
-use crate::local::{Effect, Op, RunIx};
+use crate::local::{Effect, Lv, Op, RunIx};
 use crate::pool::Pool;
 use crate::{ChangeId, Error, Hunk, Patches, RunId, Size, Version};
 
@@ -18,6 +18,8 @@ pub struct Document {
     pub(crate) pool: Pool,
     pub(crate) is_importing: bool,
     pub(crate) may_relist: bool,
+    /// [`Self::number_steps_by`].
+    pub(crate) rules_of_steps: Option<u32>,
     /// During [`Self::in_a_hurry`], until the planning begins.
     pub(crate) is_hurried: bool,
     /// [`crate::Attached::reading`].
@@ -46,6 +48,12 @@ impl Document {
     /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 would misread those.
     pub fn allow_relisting(&mut self, is_allowed: bool) {
         self.may_relist = is_allowed;
+    }
+
+    /// Gives the reverts and undos from now on an earlier number of the edit rules. Releases 492499d6 and f89a2b2c take one
+    /// with another number than their own for a revert that knew no restores, and cancel those that it left.
+    pub fn number_steps_by(&mut self, rules: Option<u32>) {
+        self.rules_of_steps = rules;
     }
 
     /// Whether a run's moves do that, or else those of a new one.
@@ -86,10 +94,14 @@ impl Document {
 
     /// Reads the text as it was at `version`. Costs in proportion to the way there from the nearest checkout.
     pub(crate) fn at<T>(&mut self, version: &Version, read: impl FnOnce(View) -> T) -> Result<T, Error> {
-        let seat = self.show(&self.history.find_version(version)?, None);
+        Ok(self.at_heads(&self.history.find_version(version)?, read))
+    }
+
+    pub(crate) fn at_heads<T>(&mut self, heads: &[Lv], read: impl FnOnce(View) -> T) -> T {
+        let seat = self.show(heads, None);
         let result = read(self.view_at(seat));
         self.look_at_present();
-        Ok(result)
+        result
     }
 
     /// Costs in proportion to the text and the changes since.

@@ -46,6 +46,7 @@ mod history;
 mod hurry;
 mod ids;
 mod inherited;
+mod judged;
 mod keyed;
 mod local;
 mod models;

@@ -121,7 +121,11 @@ impl Document {
         }
         let history = &self.history;
         let keeps_lists = role != Role::Attributes && history.attachment().is_some() && !self.may_relist;
-        let opening = Box::new(Opening::new(role, signature).with_import(self.is_importing).keeping_lists(keeps_lists));
+        let mut opening = Opening::new(role, signature);
+        if matches!(role, Role::Revert | Role::Undo(_)) {
+            opening.rules = self.rules_of_steps.unwrap_or(opening.rules);
+        }
+        let opening = Box::new(opening.with_import(self.is_importing).keeping_lists(keeps_lists));
         let is_old = !role.edits_text() && parents != history.graph.heads;
         // They only tell the forks of a run apart.
         let cuts = if is_old && history.chains.len() > history.runs.len() {
@@ -190,7 +194,8 @@ impl Document {
         if self.is_reverted(run) {
             Err(Error::RunReverted(id))
         } else if self.history.run(run).closed_ms.is_some() && self.history.overlooked_close != Some(id) {
-            let is_restored = self.view().restored_wholes(run).any(|target| self.present.level(target) % 2 == 1);
+            let is_restored =
+                self.view().restored_wholes(run).any(|target| self.present.level(target) % 2 == 1);
             Err(if is_restored { Error::RunReverted(id) } else { Error::RunClosed(id) })
         } else {
             Ok(())

@@ -248,7 +248,8 @@ impl Node {
         if !taken.is_empty() {
             self.note_source(doc);
         }
-        self.with(doc, |replica, cx| replica.receive(cx, taken));
+        let mut judged = Vec::from_iter(suspects.sealed.iter().copied());
+        self.with(doc, |replica, cx| replica.receive_judged(cx, taken, |it| it.note_judged(&mut judged)));
         (suspects.bytes, suspects.changes) = (size(&left), left);
         // A lost slice can have held the link to a seal, so the pull is repeated.
         if refused.is_empty() || has_gap { Verdict::Open } else { Verdict::Refused }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::slice;
 
-use retract_text::{Change, ChangeId, Head, Patches, Received, Retake, Written};
+use retract_text::{Change, ChangeId, Document, Head, Patches, Received, Retake, Written};
 
 use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
@@ -95,6 +95,16 @@ impl Replica {
 
     /// Applies changes from elsewhere, and any orphans that they free. What cannot be taken now is fetched later.
     pub fn receive(&mut self, cx: &mut Context, changes: impl IntoIterator<Item = Change>) {
+        self.receive_judged(cx, changes, |_| {});
+    }
+
+    /// The same, where `note` then tells the document which of them a server has judged.
+    pub fn receive_judged(
+        &mut self,
+        cx: &mut Context,
+        changes: impl IntoIterator<Item = Change>,
+        note: impl FnOnce(&mut Document),
+    ) {
         let mut intake = Intake::default();
         for change in changes {
             if let Err(NotTaken(Some(parent))) = self.take(cx, &change, None, &mut intake) {
@@ -102,7 +112,13 @@ impl Replica {
                 wire::put_change(&mut changes, change.bytes());
                 self.keep_orphan(cx, parent, Orphan { changes, push: None });
             }
-            self.take_freed(cx, &mut intake);
+            // A copy that is being filled judges nothing. Any other judges these changes before what waited for them.
+            if !self.state.is_whole() {
+                self.take_freed(cx, &mut intake);
+            }
+        }
+        if let Some(loaded) = self.loaded_mut().filter(|_| intake.grew) {
+            note(&mut loaded.document);
         }
         self.finish_intake(cx, intake);
     }
@@ -152,11 +168,18 @@ impl Replica {
             if is_stuck {
                 return;
             }
+            loaded.document.note_all_judged();
         }
     }
 
     fn finish_intake(&mut self, cx: &mut Context, mut intake: Intake) {
-        self.take_freed(cx, &mut intake);
+        // A race is judged before what was written on top of it, as it would be if that had not overtaken it.
+        while let Some(Orphan { changes, push }) = intake.freed.pop() {
+            while let Some(repair) = self.for_own_writes(cx).and_then(Document::reconcile) {
+                self.log_and_push(cx, repair);
+            }
+            self.take_row(cx, &changes, push, &mut intake);
+        }
         self.take_salvage(cx, &mut intake);
         cx.agenda.agreements.wake(cx.doc);
         if intake.grew {
@@ -167,20 +190,28 @@ impl Replica {
         }
     }
 
-    /// Writes what changes that have just met need. A laptop may write only in its owner's name, so it leaves that to the
-    /// servers. Edits that outlasted their access are marked too.
+    /// Writes what changes that have just met need. Edits that outlasted their access are marked too.
     #[inline]
     fn reconcile(&mut self, cx: &mut Context) {
         self.reconcile_races(cx);
         self.mark_lapses(cx);
     }
 
-    fn reconcile_races(&mut self, cx: &mut Context) {
-        while cx.is_writable()
-            && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
-            && cx.roster.get(cx.me).is_none_or(|me| me.profile.owner.is_none())
+    /// A laptop may write only in its owner's name, so it leaves these to the servers. A busy disk is no reason to wait:
+    /// a race is not judged again after a load, so its repair has to share the record of the change that called for it.
+    fn for_own_writes(&mut self, cx: &Context) -> Option<&mut Document> {
+        let document = &mut self.loaded_mut().filter(|_| cx.disk.failure.is_none() && !cx.is_on_laptop())?.document;
+        cx.links.level().govern(document);
+        Some(document)
+    }
+
+    pub(super) fn reconcile_races(&mut self, cx: &mut Context) {
+        // What is yet to come may have cancelled a late revert, and then undone that.
+        let puts_off_steps = self.is_catching_up() || !cx.is_writable();
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.has_put_off_steps = puts_off_steps);
+        while let Some(document) = self.for_own_writes(cx)
             && let Some((written, retake)) = (document.reconcile().map(|it| (it, None)))
-                .or_else(|| undo_late_revert(document))
+                .or_else(|| if puts_off_steps { None } else { undo_late_revert(document) })
                 .or_else(|| Some((document.follow_late_stream()?, None)))
         {
             match retake {

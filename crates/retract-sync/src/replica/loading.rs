@@ -221,6 +221,9 @@ impl Replica {
     /// The chores of a document in memory: marking lapses, ending runs, and storing its summary or a snapshot. `pressed` says that the
     /// loaded documents take more than they should at rest.
     pub fn review_memory(&mut self, cx: &mut Context, pressed: bool) -> Option<Eviction> {
+        if self.loaded().is_some_and(|loaded| loaded.has_put_off_steps) {
+            self.reconcile_races(cx);
+        }
         self.mark_lapses(cx);
         self.share_loss(cx);
         self.review_spare(cx);

@@ -25,6 +25,8 @@ pub(crate) struct MergePlan {
     pub stamp: Stamp,
     /// The copy holds the appends up to this ticket, which no other snapshot has.
     pub through: u64,
+    /// This peer repairs races.
+    is_server: bool,
 }
 
 pub(crate) struct Merged {
@@ -44,14 +46,22 @@ struct Gained {
     last_by_run: BTreeMap<RunId, ChangeId>,
 }
 
-/// The slow part. Gives the copy with its snapshot, or `None` if `theirs` is unsound.
-pub(crate) fn merge(mut document: Document, theirs: &[u8]) -> Option<(Box<Merged>, Vec<u8>)> {
+/// The slow part. Gives the copy with its snapshot, or `None` if `theirs` is unsound. The snapshot has the repairs for
+/// what the two sides did apart, since nothing that has been stored is judged again.
+pub(crate) fn merge(mut document: Document, theirs: &[u8], plan: MergePlan) -> Option<(Box<Merged>, Vec<u8>)> {
     let (copied_at, copied_operations, before) = (document.version(), document.operations(), document.spare());
-    let gained = {
+    let mut gained = {
         let theirs = Document::load(theirs).ok()?;
         let known = document.landmarks_shared_with(&theirs);
-        take_changes(&mut document, &theirs, &known).ok()?
+        let gained = take_changes(&mut document, &theirs, &known).ok()?;
+        document.note_judged(&mut theirs.version().heads().to_vec());
+        gained
     };
+    while plan.is_server
+        && let Some(repair) = document.reconcile().or_else(|| document.follow_late_stream())
+    {
+        gained.last_by_run.insert(repair.id.run, repair.id);
+    }
     let (summary, bytes) = (Summary::of(&document), document.save());
     Some((Box::new(Merged { document, copied_at, copied_operations, before, summary, gained }), bytes))
 }
@@ -78,8 +88,10 @@ impl Replica {
     /// A snapshot that is still being made is given up, since on a busy machine it can take seconds.
     pub(super) fn begin_merge(&mut self, cx: &mut Context, theirs: Vec<u8>, _lease: Lease) {
         let loaded = self.loaded.as_mut().expect("a document that would merge is in memory");
+        cx.links.level().govern(&mut loaded.document);
         cx.disk.appended += 1;
-        let plan = MergePlan { doc: cx.doc, stamp: cx.clock.stamp(), through: cx.disk.appended };
+        let is_server = !cx.is_on_laptop();
+        let plan = MergePlan { doc: cx.doc, stamp: cx.clock.stamp(), through: cx.disk.appended, is_server };
         let supersedes = loaded.snapshots.job.replace(plan.stamp).is_some();
         (self.appended, loaded.snapshots.tail_bytes) = (plan.through, 0);
         cx.ask_disk(Request::Append(Appends::of(plan.doc.0, None::<&[u8]>, plan.through)));
@@ -117,6 +129,7 @@ impl Replica {
         take_changes(&mut document, &loaded.document, copied_at.heads()).ok()?;
         let patches = if self.watchers > 0 { Some(document.patches_from(&loaded.document).ok()?) } else { None };
         document.keep(before);
+        document.note_judged(&mut loaded.document.version().heads().to_vec());
         loaded.document = document;
         loaded.vigil.note_merge(copied_operations);
         self.summary.forget_growth_after(copied_operations);

@@ -99,6 +99,8 @@ pub(crate) struct Loaded {
     unasked_for: bool,
     /// The loss of its first change was accepted. Until it is dropped, a restart would raise the alarm again.
     is_given_up: bool,
+    /// It has not looked for late reverts, since it was catching up.
+    has_put_off_steps: bool,
 }
 
 /// What waits for the disk, a worker or another peer.

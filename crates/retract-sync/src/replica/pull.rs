@@ -1,6 +1,8 @@
 //! Fetching changes from another peer, a slice at a time.
 
-use retract_text::Version;
+use std::collections::BTreeMap;
+
+use retract_text::{Change, Document, Head, Version};
 
 use super::{Context, Replica};
 use crate::provenance::Suspects;
@@ -72,6 +74,8 @@ pub(super) struct Pull {
     /// The version of a sender that has offered a snapshot. One that is far behind knows no other of this copy's.
     offered: Version,
     suspects: Suspects,
+    /// The latest changes of a server's answer, while more of that is to come.
+    so_far: Vec<Head>,
 }
 
 impl Pull {
@@ -222,6 +226,43 @@ impl Replica {
             link.round_trip_ms = Some(link.round_trip_ms.map_or(taken_ms, |quickest| quickest.min(taken_ms)));
         }
         true
+    }
+
+    /// Takes a slice from a server. That has judged the races among all that it holds, and its repairs are in its answer.
+    pub fn take_slice(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        changes: impl Iterator<Item = Change>,
+        progress: &Progress,
+    ) {
+        let (changes, is_whole) = (Vec::from_iter(changes), self.state.is_whole());
+        let last_by_run = BTreeMap::from_iter(changes.iter().map(|change| (change.id().run, change.id().head())));
+        let Some(pull) = self.ongoing().pulls.get_mut(&from) else { return };
+        pull.so_far.extend(last_by_run.into_values());
+        let (mut judged, end) = match progress {
+            Progress::Ended(end, quality) => {
+                (std::mem::take(&mut pull.so_far), Some(end).filter(|_| *quality != Quality::Partial))
+            }
+            _ => (pull.so_far.clone(), None),
+        };
+        self.receive_judged(cx, changes, |document: &mut Document| match end.filter(|end| document.holds(end)) {
+            Some(end) => document.note_judged(&mut end.heads().to_vec()),
+            None if is_whole => document.note_judged(&mut judged),
+            // It has nothing of its own, and may be getting one history from two servers, in two orders.
+            None => {
+                document.note_all_judged();
+                judged = document.version().heads().to_vec();
+            }
+        });
+        if let Some(pull) = self.ongoing().pulls.get_mut(&from).filter(|pull| !pull.so_far.is_empty()) {
+            pull.so_far = judged;
+        }
+    }
+
+    /// Whether this copy is known to hold only the beginning of what some server has.
+    pub(super) fn is_catching_up(&self) -> bool {
+        !self.state.is_whole() || self.pulls().any(|(_, pull)| !pull.so_far.is_empty())
     }
 
     /// The changes of a slice have been taken.

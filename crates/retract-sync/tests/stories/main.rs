@@ -27,6 +27,7 @@ mod pulling;
 mod questions;
 mod rebuilds;
 mod regressions;
+mod reloading;
 mod returning;
 mod reverting;
 mod saving;

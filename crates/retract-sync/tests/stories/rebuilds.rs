@@ -7,13 +7,13 @@ use crate::cluster::{Cluster, Name, founded, writer};
 
 const SERVERS: [Name; 3] = ["ada", "ben", "cyd"];
 
-fn back_up(cluster: &mut Cluster) -> Vec<u8> {
+pub fn back_up(cluster: &mut Cluster) -> Vec<u8> {
     let mut backup = Vec::new();
     Node::back_up(&cluster.peer("ada").disk.durable_copy(), &mut backup).unwrap();
     backup
 }
 
-fn rebuild(cluster: &mut Cluster, backup: &[u8]) {
+pub fn rebuild(cluster: &mut Cluster, backup: &[u8]) {
     cluster.names().into_iter().for_each(|name| cluster.power_off(name));
     SERVERS.into_iter().for_each(|name| cluster.peer(name).disk = MemoryDisk::default());
     cluster.peer("ada").disk = founded(2);

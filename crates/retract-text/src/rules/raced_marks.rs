@@ -62,7 +62,8 @@ impl View<'_> {
         let near = self.slice(start as usize..(own.at[1] + own.marks[1].len() + 1).min(self.size().chars) as usize);
         let signs = near.chars().zip(start..).filter(|(char, _)| SIGNS.contains(char));
         let pairs = signs.map(|(_, at)| self.slot_at(at).0).filter_map(|slot| self.pair_of(history.writer(slot)));
-        let mut rivals = pairs.filter(|it| it.edit != own.edit && history.are_concurrent(it.edit, own.edit));
+        let rivals = pairs.filter(|it| it.edit != own.edit && history.are_concurrent(it.edit, own.edit));
+        let mut rivals = rivals.filter(|it| !history.have_met_elsewhere([it.edit, own.edit]));
         rivals.find_map(|rival| {
             let covers = self.spare_marks(own, rival)?.map(Effect::Cover);
             let mut edits = [own.edit, rival.edit];

@@ -4,7 +4,7 @@
 //! A revert or a Ctrl-Z that holds a cut also holds a paste's deletion of that cut's scraps, by a *tie*.
 //! Edits that have joined two paragraphs between them get a repair, which `review/repairs/raced_lines.rs` works out.
 //! So do words that a revert has formed with a change that raced it, in `raced_words.rs`, and two restylings
-//! of the same words, in `raced_marks.rs`.
+//! of the same words, in `raced_marks.rs`. None is judged twice, as `judged.rs` explains.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,7 @@ use crate::{Document, Patience, Signature, Version, Written};
 /// A server judges raced words for some 20 ms at a time.
 const MENDING_STEPS: u64 = 2_000_000;
 
-/// How far a replica has got with that. It is only a cache of what the history says.
+/// How far a replica has got with that.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reconciling {
     /// The operations before this have been checked for a hop that raced a deletion. Those pairs are yet to be followed.
@@ -28,20 +28,24 @@ pub(crate) struct Reconciling {
     raced_hops: Vec<(Op, Op)>,
     /// The same check finds these runs, whose scraps may lack a tie.
     scraps_due: BTreeSet<RunIx>,
-    /// And these characters, before which an operation may have joined two paragraphs.
-    joints: Vec<(Op, Slot)>,
+    /// And these characters, before which some operations may have joined two paragraphs.
+    joints: Vec<(Ops, Slot)>,
     /// And these operations, which may have restyled the same words as another.
     marks: Vec<Op>,
+    /// The operations before this have been checked for the rest of a stream.
+    pub streams_read: Lv,
+    /// The heads of a version that another server has judged.
+    pub judged: Lvs,
 }
 
 impl Reconciling {
     pub fn loaded(operations: Lv) -> Self {
-        Self { hops_read: operations, ..Self::default() }
+        Self { hops_read: operations, streams_read: operations, ..Self::default() }
     }
 }
 
 impl History {
-    fn change_at(&self, op: Op) -> Lv {
+    pub(crate) fn change_at(&self, op: Op) -> Lv {
         self.graph.change_of(self.lv(op)).end - 1
     }
 
@@ -55,7 +59,7 @@ impl History {
     }
 
     /// Those of some changes that none of the others had seen.
-    fn latest(&self, changes: impl IntoIterator<Item = Lv>) -> Lvs {
+    pub(crate) fn latest(&self, changes: impl IntoIterator<Item = Lv>) -> Lvs {
         let mut latest = Lvs::new();
         for change in BTreeSet::from_iter(changes).into_iter().rev() {
             if !self.graph.reaches(&latest, change) {
@@ -115,6 +119,7 @@ impl View<'_> {
             self.rewritten_by(hop).is_some()
                 && self.rewritten_by(deletion).is_none()
                 && history.are_concurrent(hop, deletion)
+                && !history.have_met_elsewhere([hop, deletion])
         });
         pairs
     }
@@ -134,8 +139,8 @@ impl Document {
                 self.history.crossings = crossings;
                 let raced = self.view().raced_hops(ops);
                 self.history.reconciling.raced_hops.extend(raced);
-                let (last, joints) = (Op { seq: ops.end - 1, ..first }, self.view().joints_near(ops));
-                self.history.reconciling.joints.extend(joints.into_iter().map(|slot| (last, slot)));
+                let joints = self.view().joints_near(ops);
+                self.history.reconciling.joints.extend(joints.into_iter().map(|slot| (ops, slot)));
                 let marks = self.view().writing_marks(ops);
                 self.history.reconciling.marks.extend(marks);
             }
@@ -237,7 +242,8 @@ impl Document {
     }
 
     fn part_raced_lines(&mut self) -> Option<Written> {
-        while let Some((racer, before)) = self.history.reconciling.joints.pop() {
+        while let Some((racers, before)) = self.history.reconciling.joints.pop() {
+            let racer = Op { chain: racers.chain, seq: racers.end - 1 };
             let Some(repair) = self.view().raced_line(racer, before) else { continue };
             let named = repair.operation.effects.iter().filter_map(|effect| match *effect {
                 Effect::Keep(slots) | Effect::Cover(slots) => Some(self.history.writer(slots.first())),
@@ -245,7 +251,11 @@ impl Document {
                 Effect::Target(_, target) => self.view().level_writer(target),
                 _ => None,
             });
-            let basis = named.map(|op| self.history.change_at(op)).collect();
+            let named = Vec::from_iter(named);
+            if self.was_left_elsewhere(racer, before, &named) || self.was_left_before(racers, before, &named) {
+                continue;
+            }
+            let basis = named.into_iter().map(|op| self.history.change_at(op)).collect();
             if let Some(written) = self.write_apart(repair.about, &[repair.operation], basis) {
                 return Some(written);
             }

@@ -1,9 +1,11 @@
 //! The rest of a stream that reaches its revert late, because the agent had gone to a peer that was out of reach.
 //! A server takes it back with a *companion*, which an undo of the revert lifts too.
+//!
+//! An edit is judged when it meets the revert, and by the text that its writer had, so no later edit changes the verdict.
 
 use rustc_hash::FxHashMap;
 
-use crate::checkout::Standing;
+use crate::checkout::{Standing, View};
 use crate::local::{Effect, Op, Ops, RunIx};
 use crate::{Document, Error, RunId, Selection, Signature, Written};
 
@@ -27,7 +29,11 @@ impl Document {
             history.streams_looked.get(revert).is_none_or(|&(then, tip)| then != steps || tip.is_some_and(has_grown))
         };
         let noted = self.attributes(STREAM).filter_map(|(name, _)| name[STREAM.len()..].parse().ok());
-        Vec::from_iter(noted.filter(is_due)).into_iter().find_map(|revert| self.follow_stream_of(revert))
+        let written = Vec::from_iter(noted.filter(is_due)).into_iter().find_map(|revert| self.follow_stream_of(revert));
+        if written.is_none() {
+            self.history.reconciling.streams_read = self.history.graph.len;
+        }
+        written
     }
 
     /// The run's tip may be a close that has raced this.
@@ -59,38 +65,37 @@ impl Document {
         let mut row = Vec::from_iter(view.edits_back(tip).take_while(|&op| !is_named(op)));
         row.push(view.edits_back(tip).nth(row.len()).filter(|&last| view.standing(last) == Standing::Reverted)?);
         row.reverse();
-        let &[last, next, ..] = &row[..] else {
-            self.history.streams_looked.insert(revert, (steps, Some(tip)));
-            return None;
-        };
-        if !view.goes_on(last, next, true) || parts.iter().any(|&it| was_undone(it)) {
+        let note = history.opening(history.find_run(self.attribute_writer(&format!("{STREAM}{revert}"))?).ok()?);
+        let have_met = |next: Op| [note, next].iter().all(|&op| history.lv(op) < history.reconciling.streams_read);
+        if row.get(1).copied().is_some_and(have_met) || parts.iter().any(|&it| was_undone(it)) {
             return None;
         }
-        let rest = self.rest_among(&row, (view.find_revert(revert).ok()?, &parts), is_named)?;
+        // The other server's companion may be yet to come.
+        if row.get(1).is_none_or(|&next| history.have_met_elsewhere([note, next])) {
+            self.history.streams_looked.insert(revert, (steps, Some(tip)));
+            return None;
+        }
+        let rest = self.rest_among(&row, view.find_revert(revert).ok()?, is_named)?;
         let written = self.revert(&Selection::Passages { run: self.history.run(run).id, ids: vec![rest] }, &by, None);
         written.ok().inspect(|it| _ = it.change.as_ref().and_then(|_| self.history.streams_looked.remove(&revert)))
     }
 
     /// The passage of the edits behind the first of a row that a replica with the revert would have refused.
-    fn rest_among(
-        &self,
-        row: &[Op],
-        (revert, parts): (RunIx, &[RunId]),
-        is_named: impl Fn(Op) -> bool,
-    ) -> Option<String> {
-        let mut before = self.clone();
-        for &part in parts {
-            before.undo_on_trial(part, self.signature(part)?).ok()?;
-        }
-        let (view, history) = (before.view(), &self.history);
-        let is_whole_line = view.takes_line(row[0], is_named);
+    fn rest_among(&mut self, row: &[Op], revert: RunIx, is_named: impl Fn(Op) -> bool) -> Option<String> {
+        let is_whole_line = self.as_left_by(row[0], |view| view.takes_line(row[0], is_named));
         let goes_on = |pair: &&[Op]| {
-            let deletes = history.effects(pair[1]).iter().any(|effect| matches!(effect, Effect::Delete(_)));
+            let (history, before, edit) = (&self.history, pair[0], pair[1]);
+            let deletes = history.effects(edit).iter().any(|effect| matches!(effect, Effect::Delete(_)));
             (is_whole_line || !deletes)
-                && view.goes_on(pair[0], pair[1], is_whole_line)
-                && !history.saw(pair[1], history.opening(revert))
+                && !history.saw(edit, history.opening(revert))
+                && self.as_left_by(edit, |view| view.goes_on(before, edit, is_whole_line))
         };
-        let rest = Ops::normalize(row.windows(2).take_while(goes_on).map(|pair| history.whole_edits(pair[1].into())));
-        (!rest.is_empty()).then(|| history.passage_id(&rest))
+        let rest = &row[1..=row.windows(2).take_while(goes_on).count()];
+        let rest = Ops::normalize(rest.iter().map(|&edit| self.history.whole_edits(edit.into())));
+        (!rest.is_empty()).then(|| self.history.passage_id(&rest))
+    }
+
+    fn as_left_by<T>(&mut self, edit: Op, read: impl FnOnce(View) -> T) -> T {
+        self.at_heads(&[self.history.change_at(edit)], read)
     }
 }

@@ -17,6 +17,7 @@ mod lag;
 mod last_line;
 mod letters;
 mod lines;
+mod loading;
 mod moves;
 mod new_lines;
 mod oracle;

@@ -30,17 +30,21 @@ impl View<'_> {
         let mut repairer = Repairer::new(self, turn, &turned, Decided::default());
         // What earlier rules formed stays as it read.
         let is_new = |chain| history.run_of(chain).opening.has_races_mended();
-        let mut judged = BTreeSet::new();
+        let (mut judged, is_restore) = (BTreeSet::new(), history.is_restore(history.chain(step.chain).run));
         for &racer in racers.iter().filter(|racer| is_new(racer.chain) || is_new(step.chain)) {
-            let first = Op { chain: racer.chain, seq: racer.start };
-            if is_spent() || repairer.past.saw(first, step) || self.is_copy(first, step) {
+            let [first, last] = [racer.start, racer.end - 1].map(|seq| Op { chain: racer.chain, seq });
+            if is_spent()
+                || history.have_met_elsewhere([step, last])
+                || repairer.past.saw(first, step)
+                || self.is_copy(first, step)
+            {
                 continue;
             }
             let reach = self.reach_of(racer).into_iter().flat_map(|slots| self.stretches_in(slots, &turned));
             for stretch in reach.take_while(|_| affords(FINDING_STEPS)) {
                 for offset in [stretch.start(), stretch.end()].map(|point| self.offset_of(point).chars) {
                     if judged.insert(offset) && self.is_near(offset, &turned) {
-                        repairer.drop_empty_line(offset, Some([step, Op { seq: racer.end - 1, ..first }]));
+                        repairer.drop_empty_line(offset, Some([step, last]));
                         if !is_wordless(self, offset) && affords(SEAM_STEPS) {
                             repairer.mend_words(words_at(self, offset));
                         }
@@ -49,7 +53,8 @@ impl View<'_> {
                             !it.operation.text.is_empty()
                                 && !it.operation.effects.contains(&Effect::Number(Link::Soft, 1))
                         };
-                        let found = std::mem::take(&mut repairer.repairs);
+                        let mut found = std::mem::take(&mut repairer.repairs);
+                        found.retain(|it| !(is_restore && self.takes_room_of_typist(it)));
                         if !is_spent() && !found.iter().any(|it| is_plain(it) || self.overrules(it, &turned)) {
                             repairs.extend(found);
                         }
@@ -57,6 +62,23 @@ impl View<'_> {
                 }
             }
         }
+    }
+
+    /// Whether a repair hides a space as the double of the one that an open run has just written. A restore leaves such a
+    /// run for its writer to go on, and their next word would join the one that has come back.
+    fn takes_room_of_typist(self, repair: &Decision) -> bool {
+        let (history, effects) = (self.history, &repair.operation.effects);
+        let follows_last_key = |effect: &Effect| {
+            let Effect::Cover(space) = *effect else { return false };
+            self.offset_of(self.point_before(space.first())).chars.checked_sub(1).is_some_and(|at| {
+                let key = self.slot_at(at).0;
+                let (chain, run) = (history.chain(key.chain), history.run_of(key.chain));
+                let later =
+                    history.written(Ops { chain: key.chain, start: history.writer(key).seq + 1, end: chain.next_seq });
+                run.closed_ms.is_none() && later.each().all(|it| history.is_aside(history.writer(it)))
+            })
+        };
+        effects.contains(&Effect::Number(Link::Soft, 1)) && effects.iter().any(follows_last_key)
     }
 
     /// Whether an operation is part of a step that turns the same edits the same way as another. Each has judged their words.
