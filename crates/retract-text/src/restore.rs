@@ -26,6 +26,7 @@ pub struct Restore {
 }
 
 /// What a restore takes back.
+#[derive(Clone)]
 pub(crate) struct Interval {
     parents: Lvs,
     /// Where the work that came after it begins.
@@ -34,6 +35,11 @@ pub(crate) struct Interval {
     steps: Vec<Ops>,
     /// It leaves some edits.
     is_partial: bool,
+    /// What the version has taken back and the base has not, where that would hold edits that are to stay: a run that is
+    /// left, or all of one that goes on after the base. The restore keeps these lifted.
+    revived: Vec<u32>,
+    /// The edits that those held in the version, and that it takes back in their place.
+    revived_edits: Vec<Ops>,
 }
 
 impl History {
@@ -47,14 +53,21 @@ impl History {
 }
 
 impl View<'_> {
-    /// The targets by which restores have named all the edits of a closed run.
-    pub(crate) fn restored_wholes(self, run: RunIx) -> impl Iterator<Item = u32> {
+    /// The targets by which restores have named all the edits of a run that is closed, in the version that `has` the operations.
+    pub(crate) fn restored_wholes(self, run: RunIx, has: impl Fn(Op) -> bool) -> impl Iterator<Item = u32> {
         let history = self.history;
         let is_restored = move |&(op, _): &(Op, u32)| history.is_restore(history.chain(op.chain).run);
-        history.run(run).targets.iter().copied().filter(move |&target| {
-            history.run(run).closed_ms.is_some()
-                && history.uses(target).levels.iter().any(is_restored)
-                && self.edits_in(&history.targets[target as usize]) == self.edits_in(&Target::whole(run))
+        let restored =
+            history.run(run).targets.iter().filter(move |&&it| history.uses(it).levels.iter().any(is_restored));
+        restored.copied().filter(move |&target| {
+            let (mut edits, mut is_closed) = (self.edits_in(&Target::whole(run)), false);
+            edits.retain(|ops| has(Op { chain: ops.chain, seq: ops.start }));
+            for Ops { chain, start, end } in history.target_ops(&Target::whole(run)) {
+                history.chain(chain).each_effect(start..end, |seq, effect| {
+                    is_closed |= matches!(effect, Effect::Close { .. }) && has(Op { chain, seq });
+                });
+            }
+            is_closed && self.edits_in(&history.targets[target as usize]) == edits
         })
     }
 }
@@ -65,15 +78,66 @@ impl Document {
     pub fn restore(&mut self, restore: &Restore, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
             let interval = document.interval(restore)?;
-            let name = format!("{ATTRIBUTES}{}", restore.run.map(|run| run.to_string()).unwrap_or_default());
-            let note = document.attribute_writes(&[(&name, &restore.version.to_string())]);
-            let mut operations = document.taking_back(&interval);
-            operations[0].effects.extend(note.effects);
-            if !interval.is_partial {
-                document.reverse_vetoes((&restore.version, &interval), signature, &mut operations)?;
-            }
+            let operations = match document.restoring_around_later_edits((restore, &interval), signature)? {
+                Some(operations) => operations,
+                None => document.restoring(restore, (&interval, &[]), signature)?,
+            };
             document.open_on(Role::Revert, signature, &operations, key, interval.parents)
         })
+    }
+
+    fn restoring(
+        &mut self,
+        restore: &Restore,
+        (interval, lifted): (&Interval, &[u32]),
+        by: &Signature,
+    ) -> Result<Vec<Operation<'static>>, Error> {
+        let name = format!("{ATTRIBUTES}{}", restore.run.map(|run| run.to_string()).unwrap_or_default());
+        let note = self.attribute_writes(&[(&name, &restore.version.to_string())]);
+        let mut operations = self.taking_back(interval, lifted);
+        operations[0].effects.extend(note.effects);
+        if !interval.is_partial {
+            self.reverse_vetoes((&restore.version, interval), by, &mut operations)?;
+        }
+        Ok(operations)
+    }
+
+    /// `None` if no revert that counts again would hold too much. What a reviewer chose in one may not carry over. So while
+    /// there are no edits to spare yet, it is also `None` unless the text is the version's.
+    fn restoring_around_later_edits(
+        &mut self,
+        (restore, interval): (&Restore, &Interval),
+        by: &Signature,
+    ) -> Result<Option<Vec<Operation<'static>>>, Error> {
+        if interval.revived.is_empty() {
+            return Ok(None);
+        }
+        let (text, held) = self.at(&restore.version, |view| {
+            let parts = interval.revived_edits.iter().flat_map(|&ops| view.standings_of(ops));
+            (view.text(), Vec::from_iter(parts.filter(|it| it.0 != Standing::InEffect).map(|it| it.1)))
+        })?;
+        let edits = Ops::normalize(interval.edits.iter().copied().chain(held)).into_vec();
+        let mut operations =
+            self.restoring(restore, (&Interval { edits, ..interval.clone() }, &interval.revived), by)?;
+        if interval.is_partial || self.text_after(&operations, interval, by)? == text {
+            return Ok(Some(operations));
+        }
+        let history = &self.history;
+        let has_gone_on = |end: &Op| {
+            let (chain, is_of_run) = (history.chain(end.chain), |ops: &Ops| history.chain(ops.chain).run);
+            let later = Ops { chain: end.chain, start: end.seq, end: chain.next_seq };
+            interval.revived_edits.iter().any(|ops| is_of_run(ops) == chain.run)
+                && !self.view().edits_in(&Target { edits: [later].into(), ..Target::whole(chain.run) }).is_empty()
+        };
+        operations.push(Operation::with([Effect::Number(Link::Adjusted, 0)]));
+        Ok(interval.ends.iter().any(has_gone_on).then_some(operations))
+    }
+
+    /// Tries a restore on a copy.
+    fn text_after(&self, operations: &[Operation], interval: &Interval, by: &Signature) -> Result<String, Error> {
+        let mut trial = self.clone();
+        let written = trial.open_on(Role::Revert, by, operations, None, interval.parents.clone())?;
+        trial.text_at(&written.id.into())
     }
 
     pub fn is_restore(&self, step: RunId) -> bool {
@@ -159,8 +223,8 @@ impl Document {
 
     /// Someone who has written on, since a restore's base, from words of their own that it takes back.
     pub fn writer_cut_short_by(&self, restore: &Restore) -> Result<Option<&str>, Error> {
-        let (history, Interval { ends, edits, .. }) = (&self.history, self.interval(restore)?);
-        let taken = OpSet::new(history, edits);
+        let (history, Interval { ends, edits, revived_edits, .. }) = (&self.history, self.interval(restore)?);
+        let taken = OpSet::new(history, [edits, revived_edits].concat());
         let author = |op: Op| &history.run_of(op.chain).opening.signature.author[..];
         let goes_on = |&op: &Op| {
             let site = Some(history.site(op)).filter(|slot| (slot.chain as usize) < history.chains.len());
@@ -186,7 +250,8 @@ impl Document {
             let end = cut_of(&ends, cut.chain).min(history.chain(cut.chain).next_seq);
             Ops { chain: cut.chain, start: cut.seq, end }
         };
-        let all = self.cuts_at(version)?.into_iter().map(between).filter(|ops| !ops.is_empty());
+        let starts = self.cuts_at(version)?;
+        let all = starts.iter().copied().map(between).filter(|ops| !ops.is_empty());
         let (edits, mut steps): (Vec<Ops>, Vec<Ops>) = all.partition(|ops| history.chain(ops.chain).edits_text);
         steps.retain(|ops| self.is_step(history.chain(ops.chain).name));
         let without_ends = |ops: Ops| {
@@ -195,13 +260,32 @@ impl Document {
         };
         let all = Ops::normalize(edits.into_iter().map(without_ends)).into_vec();
         let edits = history.leaving(all.clone(), leave, &ends)?;
-        Ok(Interval { is_partial: edits != all, edits, parents, ends, steps })
+        let is_left = |target: &Target| leave.contains(&history.run(target.run).id);
+        let is_revived = |&index: &u32| {
+            let target = &history.targets[index as usize];
+            let is_odd = |cuts| history.level_among(index, |op| op.seq < cut_of(cuts, op.chain)) % 2 == 1;
+            !target.own
+                && history.step_named(index).is_none()
+                && (is_left(target) || (target.edits.is_empty() && !history.has_closed_within(target.run, &ends)))
+                && is_odd(&starts)
+                && !is_odd(&ends)
+        };
+        let revived =
+            Vec::from_iter((0..history.targets.len() as u32).filter(|it| !steps.is_empty() && is_revived(it)));
+        let taken = revived.iter().map(|&it| &history.targets[it as usize]).filter(|it| !is_left(it));
+        let in_version = |ops: Ops| Ops { end: ops.end.min(cut_of(&starts, ops.chain)), ..ops };
+        let revived_edits = Ops::normalize(taken.flat_map(|it| history.target_ops(it)).map(in_version)).into_vec();
+        Ok(Interval { is_partial: edits != all, edits, parents, ends, steps, revived, revived_edits })
     }
 
     /// Like a take-back, it also holds what it finds taken back, since it cancels the steps that hold that. It names no
     /// whole run, since even a closed one may have edits that its base lacks. It names each run's opening too, which
     /// no span or passage does, so it shares no level with their reverts, and neither's undo lifts the other.
-    fn taking_back(&mut self, Interval { edits, steps, is_partial, .. }: &Interval) -> Vec<Operation<'static>> {
+    fn taking_back(
+        &mut self,
+        Interval { edits, steps, is_partial, .. }: &Interval,
+        lifted: &[u32],
+    ) -> Vec<Operation<'static>> {
         let history = &self.history;
         let steps = history.by_run(steps.clone(), false).into_iter().map(|step| Target::whole(step.run));
         let openings = edits.iter().map(|ops| Ops::from(history.opening(history.chain(ops.chain).run)));
@@ -216,6 +300,7 @@ impl Document {
             let levels = if self.present.level(target) % 2 == 1 { &mut found } else { &mut turned };
             levels.push((target, self.history.next_level(target, true)));
         }
+        found.extend(lifted.iter().map(|&target| (target, self.history.next_level(target, false))));
         let (mut first, mut second) = (Operation::raising(&turned), Operation::raising(&found));
         first.effects.extend(found_in_part);
         second.effects.extend(releases);
@@ -236,9 +321,8 @@ impl Document {
         }
         let (text, repairs) = self.at(version, |view| (view.text(), view.in_place_of_all(ended)))?;
         for added in [Vec::new(), repairs] {
-            let (mut trial, all) = (self.clone(), [&operations[..], &added].concat());
-            let written = trial.open_on(Role::Revert, by, &all, None, interval.parents.clone())?;
-            if trial.text_at(&written.id.into())? == text {
+            let all = [&operations[..], &added].concat();
+            if self.text_after(&all, interval, by)? == text {
                 *operations = all;
                 return Ok(());
             }

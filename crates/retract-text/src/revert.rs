@@ -420,7 +420,8 @@ impl View<'_> {
             let had_seen = |op: Op| history.lv(op) < own && history.graph.reaches(&[own], history.lv(op));
             let before = history.level_among(target, had_seen);
             let Target { run, edits, .. } = &history.targets[target as usize];
-            let was_restored = || self.restored_wholes(*run).any(|it| history.level_among(it, had_seen) % 2 == 1);
+            let was_restored =
+                || self.restored_wholes(*run, had_seen).any(|it| history.level_among(it, had_seen) % 2 == 1);
             before >= level || before % 2 == level % 2 || (level % 2 == 1 && edits.is_empty() && was_restored())
         };
         let done = if about == run { levels.clone() } else { history.levels_turned(run) };

@@ -195,7 +195,7 @@ impl Document {
             Err(Error::RunReverted(id))
         } else if self.history.run(run).closed_ms.is_some() && self.history.overlooked_close != Some(id) {
             let is_restored =
-                self.view().restored_wholes(run).any(|target| self.present.level(target) % 2 == 1);
+                self.view().restored_wholes(run, |_| true).any(|target| self.present.level(target) % 2 == 1);
             Err(if is_restored { Error::RunReverted(id) } else { Error::RunClosed(id) })
         } else {
             Ok(())

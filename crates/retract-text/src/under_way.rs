@@ -53,7 +53,7 @@ impl Document {
 }
 
 impl History {
-    fn has_closed_within(&self, run: RunIx, ends: &Cuts) -> bool {
+    pub(crate) fn has_closed_within(&self, run: RunIx, ends: &Cuts) -> bool {
         let has_all = |&chain: &_| cut_of(ends, chain) >= self.chain(chain).next_seq;
         self.run(run).closed_ms.is_some() && self.run(run).chains.iter().all(has_all)
     }
