@@ -17,7 +17,10 @@ showed it: after a restart, a join or a few idle minutes, paragraphs parted and 
 | Store in the history that a race was judged | Not built. On a busy document nearly every key races, so that doubles the changes. |
 | **What a server has stored or sent, it has judged** | Chosen. No format changes, and a load scans no races at all. |
 
-The first two figures come from a trial on release f89a2b2c, with other stories than the test's.
+The first two figures come from a trial on release f89a2b2c, with other stories than the test's. That test plays each story twice,
+and in one a server loads its snapshot or its log, or is refilled in pieces, after every step. None of 20,000 stories from seed 1,000,000
+then differs, and 4,102 of them need a repair. If the test does not say what has been judged, 42 of 2,000 differ, 11 of them in their text.
+`retract-traffic count --seed 83120000 --stories 600` fails the same 31 stories before and after.
 
 ## How it holds
 
