@@ -83,28 +83,42 @@ pub fn rewrite_clause(
     new: &str,
     read: Range<usize>,
 ) -> Result<Vec<Difference>, RewriteError> {
+    replace_clause(text, clauses, clause, &whole_clause(text, clauses, clause, new)?, read)
+}
+
+/// `new` with as much of the clause's heading as it lacks.
+pub(crate) fn whole_clause(text: &str, clauses: &[Clause], clause: &Clause, new: &str) -> Result<String, RewriteError> {
+    with_heading(text, clauses, clause, new)
+        .ok_or_else(|| RewriteError::UnclearHeading(openings(text, vec![clause.span.bytes.clone()])))
+}
+
+/// As [`rewrite_clause`], for a text that has its heading.
+pub(crate) fn replace_clause(
+    text: &str,
+    clauses: &[Clause],
+    clause: &Clause,
+    whole: &str,
+    read: Range<usize>,
+) -> Result<Vec<Difference>, RewriteError> {
     let excerpts = |places| openings(text, places);
-    let Some(whole) = with_heading(text, clauses, clause, new) else {
-        return Err(RewriteError::UnclearHeading(excerpts(vec![clause.span.bytes.clone()])));
-    };
-    if let Some(other) = mistaken_for(clauses, clause, &whole) {
+    if let Some(other) = mistaken_for(clauses, clause, whole) {
         return Err(RewriteError::OtherClause(excerpts(vec![clause.span.bytes.clone(), other.span.bytes.clone()])));
     }
-    let kept = Wording::new(&whole);
-    let dropped = if whole.is_empty() { Vec::new() } else { dropped_parts(text, clauses, clause, &whole, &kept) };
+    let kept = Wording::new(whole);
+    let dropped = if whole.is_empty() { Vec::new() } else { dropped_parts(text, clauses, clause, whole, &kept) };
     if !dropped.is_empty() {
         return Err(RewriteError::DropsParts(excerpts(dropped)));
     }
     let extent = Extent::new(text, clauses, clause);
-    let doubtful = dropped_in_doubt(text, clauses, (clause, &extent), &whole, &kept);
+    let doubtful = dropped_in_doubt(text, clauses, (clause, &extent), whole, &kept);
     if !doubtful.is_empty() {
         return Err(RewriteError::DropsDoubtful(excerpts(doubtful)));
     }
-    let needed = extent.needed_asides(&whole);
+    let needed = extent.needed_asides(whole);
     if !needed.is_empty() {
         return Err(RewriteError::DropsNeeded(excerpts(needed)));
     }
-    let steps = compare_in(text, &clause.span, &whole, Styles::Keep);
+    let steps = compare_in(text, &clause.span, whole, Styles::Keep);
     let unread = extent.unread(&steps, read);
     if unread.is_empty() { Ok(steps) } else { Err(RewriteError::DropsUnread(excerpts(unread))) }
 }
@@ -241,7 +255,16 @@ fn dropped_in_doubt(
     doubtful.extend(extent.lost_headings());
     doubtful.sort_by_key(|place| place.start);
     doubtful.dedup_by_key(|place| place.start);
-    doubtful.into_iter().filter(|place| !kept.holds(&text[place.clone()])).take(MOST_NAMED).collect()
+    // One other word may be most of a short line.
+    let now = Vec::from_iter(lines(new).filter(|line| !line.aside));
+    let is_reworded = |doubtful: &Range<usize>| {
+        let index = own.binary_search_by_key(&doubtful.start, |line| place(line).start).ok();
+        index.filter(|_| now.len() == own.len()).is_some_and(|index| {
+            let [old, new] = [&text[doubtful.clone()], now[index].text].map(words);
+            old.len() > 1 && old.len() == new.len() && old.iter().zip(&new).filter(|(old, new)| old != new).count() == 1
+        })
+    };
+    doubtful.into_iter().filter(|it| !kept.holds(&text[it.clone()]) && !is_reworded(it)).take(MOST_NAMED).collect()
 }
 
 /// A few words without a number or marks, alone between paragraphs.

@@ -228,11 +228,30 @@ fn begins_with_heading(own: &Line, first: &Line, same_title: bool) -> bool {
     !marker.extends(own_marker) && (headed || same_title || alike)
 }
 
+/// Whether the `first` line of a new text begins with the caption of the clause's `own` in other words, which need not look like
+/// a caption: it has a part of the old one before its first stop, and goes on as the old body does.
+pub(crate) fn is_retitled(own: &Line, first: &Line) -> bool {
+    let ((caption, body), rest) = (split_caption(own), after_number(first));
+    let (title, after) = rest.split_at(first_stop(rest).unwrap_or(rest.len()));
+    let [old_title, new_title, old_body, new_body] = [caption, title, body, after].map(words);
+    let shared = |old: &[String], new: &[String]| {
+        let new = rustc_hash::FxHashSet::from_iter(new);
+        !old.is_empty() && 2 * old.iter().filter(|word| new.contains(word)).count() >= old.len()
+    };
+    new_title.len() <= LONGEST_SET_OFF.max(old_title.len() + LONGEST_RUN_IN)
+        && !has_verb(title)
+        && shared(&old_title, &new_title)
+        && match old_body.is_empty() {
+            true => new_body.is_empty() && (new_title.len() == old_title.len() || is_set_off(first, title)),
+            false => shared(&old_body, &new_body),
+        }
+}
+
 /// The rest of a new text that has the clause's number but no title, where the clause has one.
 fn after_repeated_number<'a>(own: &Line, first: &Line<'a>, new: &'a str) -> Option<&'a str> {
     let (own_marker, marker) = own.marker.as_deref().zip(first.marker.as_deref())?;
     let titled = own.heading.is_some() || is_caption(split_caption(own).0);
-    let untitled = first.heading.is_none() && split_caption(first).0.is_empty();
+    let untitled = first.heading.is_none() && split_caption(first).0.is_empty() && !is_retitled(own, first);
     let listed = || lines(new).skip(1).any(|line| line.marker.is_some_and(|next| next.is_sibling_of(marker)));
     let body = after_separator(marker.rest);
     let repeats = titled && untitled && own_marker.cited == marker.cited && Marker::parse(body, false).is_none();

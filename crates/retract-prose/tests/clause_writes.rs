@@ -342,3 +342,32 @@ fn a_page_of_numbered_steps_puts_no_clause_of_the_contract_in_doubt() {
     let fees = retract_prose::find_clause(&clauses, "Fees").unwrap();
     assert_eq!((&fees.name[..], retract_prose::doubtful_parts(text, &clauses, fees)), ("1 #2", Vec::new()));
 }
+
+#[test]
+fn one_other_word_in_a_short_line_changes_only_that() {
+    let text =
+        "**1. Term and Renewal.**\n\nIt lasts.\n\nIndependent Contractor\n\nIt ends.\n\n**2. Law.**\n\nEnglish.\n";
+    let clauses = retract_prose::outline(text);
+    for (old, new) in [("and", "before"), ("Contractor", "Supplier")] {
+        let own = text[clauses[0].span.bytes.clone()].replace(old, new);
+        let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], &own, 0..text.len()).unwrap();
+        assert_eq!(retract_prose::apply(text, &steps), text.replace(old, new));
+    }
+}
+
+#[test]
+fn a_longer_run_in_title_replaces_the_old_one() {
+    let text = "1. Fees. Pay in thirty days.\n\n2. Governing Law. English law applies.\n\n3. Notices. By post.\n";
+    let clauses = retract_prose::outline(text);
+    for (new, wanted) in [
+        ("2. Governing Law and choice of courts. English law applies.", None),
+        ("2. Governing Law of this whole contract. Scots law applies.", None),
+        (
+            "2. The courts of London decide. English law applies.",
+            Some("2. Governing Law. The courts of London decide. English law applies."),
+        ),
+    ] {
+        let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[1], new, 0..text.len()).unwrap();
+        assert_eq!(retract_prose::apply(text, &steps).lines().nth(2), wanted.or(Some(new)));
+    }
+}

@@ -129,3 +129,37 @@ fn a_deleted_reference_does_not_take_the_place_of_typed_words() {
         assert_eq!(old.after(&old.rewrite(new, &[]).unwrap().steps).text, new);
     }
 }
+
+#[test]
+fn sentences_in_any_order_are_moved_with_their_own_references() {
+    let all = [
+        "The Supplier shall deliver the goods under \u{fffc}.",
+        "The Buyer shall pay the fee under \u{fffc}.",
+        "The Buyer shall pay interest under \u{fffc}.",
+        "Notice must be given as \u{fffc} requires.",
+        "No set-off is allowed by \u{fffc}, whatever the cause.",
+    ];
+    let text = |order: &[usize], cut: usize| {
+        let [first, second] =
+            [&order[..cut], &order[cut..]].map(|it| Vec::from_iter(it.iter().map(|&it| all[it])).join(" "));
+        format!("Duties come first. {first}\n{second} Rights come last.\n")
+    };
+    let objects =
+        |text: &str| Vec::from_iter(text.chars().zip(0usize..).filter(|it| it.0 == '\u{fffc}').map(|it| it.1));
+    let old = text(&[0, 1, 2, 3, 4], 3);
+    let page = Page::of_word(old.clone(), objects(&old).into_iter().map(|at| (at, Note::Object("1".into()))).collect());
+    for seed in 0..300 {
+        let (mut rng, mut order) = (fastrand::Rng::with_seed(seed), vec![0, 1, 2, 3, 4]);
+        rng.shuffle(&mut order);
+        let drops = rng.bool();
+        order.truncate(5 - usize::from(drops));
+        let new = text(&order, rng.usize(1..order.len()));
+        let steps = page.rewrite(&new, &[]).unwrap().steps;
+        let follow = |&own: &usize| steps.iter().try_fold(objects(&old)[own], |at, step| step.follow(at));
+        assert_eq!(page.after(&steps).text, new, "seed {seed}");
+        assert_eq!(order.iter().map(follow).collect::<Option<Vec<_>>>(), Some(objects(&new)), "seed {seed}");
+        let retypes =
+            |step: &Difference| matches!(step, Difference::Splice(it) if it.insert.contains(char::is_alphabetic));
+        assert!(!steps.iter().any(retypes), "seed {seed}: {new:?} by {steps:?}");
+    }
+}

@@ -34,6 +34,29 @@ pub(super) fn align(old: &[u64], new: &[u64]) -> Vec<Shared> {
     aligner.shared
 }
 
+/// For each new line, an old one with its words, or else the one whose place it has among as many changed lines.
+pub(crate) fn origins(old: &[&str], new: &[&str]) -> Vec<Option<usize>> {
+    let mut firsts = FxHashMap::default();
+    let was = Vec::from_iter(old.iter().zip(0u64..).map(|(&line, index)| *firsts.entry(line).or_insert(index)));
+    let twins = Vec::from_iter(new.iter().map(|line| firsts.get(line).copied()));
+    let now = Vec::from_iter(twins.iter().map(|twin| twin.unwrap_or(u64::MAX)));
+    let (mut all, mut done) = (Vec::from_iter(twins.iter().map(|twin| twin.map(|it| it as usize))), (0, 0));
+    let repeated = rustc_hash::FxHashSet::from_iter(&now);
+    for Shared { old, new, len } in
+        align(&was, &now).into_iter().chain([Shared { old: was.len(), new: now.len(), len: 0 }])
+    {
+        let gone =
+            Vec::from_iter((done.0..old).filter(|&x| old - done.0 == new - done.1 || !repeated.contains(&was[x])));
+        let come = Vec::from_iter((done.1..new).filter(|&y| old - done.0 == new - done.1 || twins[y].is_none()));
+        if gone.len() == come.len() {
+            gone.into_iter().zip(come).for_each(|(x, y)| _ = all[y].get_or_insert(x));
+        }
+        (0..len).for_each(|by| all[new + by] = Some(old + by));
+        done = (old + len, new + len);
+    }
+    all
+}
+
 /// An index into the old sequence, and one into the new.
 pub(super) type Point = (usize, usize);
 

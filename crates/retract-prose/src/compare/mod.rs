@@ -5,13 +5,14 @@ mod clauses;
 mod hunks;
 mod matching;
 mod moves;
+mod sentences;
 mod style;
 mod tokens;
 
 use std::borrow::Cow;
 use std::ops::Range;
 
-pub(crate) use align::longest_rising;
+pub(crate) use align::{longest_rising, origins};
 pub(crate) use hunks::Hunk;
 use hunks::OnStyle;
 pub(crate) use style::{line_ends, plain, with_line_ends, with_quotes};
@@ -42,7 +43,7 @@ pub enum Styles {
 /// The steps from `old` to `new`, which leave all that is the same with its author.
 ///
 /// Moves come first, after a line end for a last line that lacks one. They are whole lines that are the same but for
-/// their clause numbers, and at most 1,000. Splices follow in document order. Each is whole values, a new or deleted
+/// their clause numbers, and at most 1,000. With [`Styles::Keep`], as many more take sentences and their spaces. Splices follow in document order. Each is whole values, a new or deleted
 /// clause is whole lines, a new or deleted sentence is whole, and a changed clause number is a splice of its own.
 ///
 /// The result depends on nothing but the arguments, and the time is near-linear in the lines that differ.
@@ -211,6 +212,11 @@ impl<'a> Passage<'a> {
 
         let (mut steps, arranged) = arrange(&old, moves, on_style);
         let old = arranged.as_deref().map_or(old, Tokens::new);
+        let moves = if on_style == OnStyle::Ignore { sentences::find(&old, &new) } else { Vec::new() };
+        let shifts = Vec::from_iter(moves::steps(old.text, &moves).into_iter().map(moved));
+        let shifted = (!shifts.is_empty()).then(|| apply(old.text, &shifts));
+        let old = shifted.as_deref().map_or(old, Tokens::new);
+        steps.extend(shifts);
         for step in &mut steps {
             match step {
                 Difference::Splice(splice) | Difference::Restyle(splice) => splice.at += at,
@@ -220,6 +226,10 @@ impl<'a> Passage<'a> {
         steps.extend(in_characters(hunks::between(&old, &new, on_style, partial[1]), old.text, new.text, at));
         steps
     }
+}
+
+fn moved((at, len, to): (usize, usize, usize)) -> Difference {
+    Difference::Move { at, len, to }
 }
 
 /// The steps that make some moves, and the text after them if there are any.
@@ -236,7 +246,7 @@ fn arrange(old: &Tokens, mut moves: Vec<moves::Move>, on_style: OnStyle) -> (Vec
         text += end;
         at_end.into_iter().for_each(|byte| *byte = text.len());
     }
-    steps.extend(moves::steps(&text, &moves).into_iter().map(|(at, len, to)| Difference::Move { at, len, to }));
+    steps.extend(moves::steps(&text, &moves).into_iter().map(moved));
     let arranged = (!steps.is_empty()).then(|| apply(old.text, &steps));
     (steps, arranged)
 }

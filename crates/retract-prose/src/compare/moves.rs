@@ -14,7 +14,7 @@ use crate::tables::is_table_head;
 use crate::words::is_line_end;
 
 /// Each move costs the document a little for ever. Of more, as in a shuffled text, the shortest are written anew.
-const MOST_MOVES: usize = 1000;
+pub(super) const MOST_MOVES: usize = 1000;
 /// How many values at either end of a changed line are looked for in the other text.
 const LIKENESS: usize = 3;
 
@@ -112,7 +112,7 @@ pub(super) fn renumbered(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
 }
 
 /// Pairs of changed lines that start or end alike and share most of their values.
-fn changed(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
+pub(super) fn changed(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
     let (mut free_old, free_new) = free(old, new, same);
     let values = |(text, lines): Lines, free: &[bool]| -> Vec<(usize, Vec<u64>)> {
         let keys = |line: usize| text.values(lines[line].clone()).map(|token| text.tokens[token].key).collect();
@@ -194,6 +194,9 @@ fn blocks(same: &[Point], staying: &[Point], old_len: usize) -> Vec<(Range<usize
 
 /// The moves one after another, in characters, as `(at, len, to)`.
 pub(super) fn steps(text: &str, moves: &[Move]) -> Vec<(usize, usize, usize)> {
+    if moves.is_empty() {
+        return Vec::new();
+    }
     let mut cuts: Vec<usize> = moves.iter().flat_map(|each| [each.lines.start, each.lines.end, each.to]).collect();
     cuts.extend([0, text.len()]);
     cuts.sort_unstable();

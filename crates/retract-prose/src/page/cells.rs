@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
+use super::numbering::Sample;
 use super::{Mark, Note, OBJECT, Page, Restated, RewriteError};
 use crate::compare::{longest_rising, plain, with_quotes};
 use crate::span::Ruler;
@@ -89,7 +90,8 @@ impl Page {
         let (span, [quote, new]) = self.in_whole_rows(span, both);
         let quoted = self.with_tokens(&quote, &quote);
         self.among_signs((&span, Some(&quote), &new), |page, span, new| {
-            let (new, numbers) = page.without_numbers(span, new, Some(&quoted)).map_err(RewriteError::Numbered)?;
+            let (new, numbers) =
+                page.without_numbers(span, new, Sample::Quote(&quoted)).map_err(RewriteError::Numbered)?;
             page.restate_tables(span, (&new, &numbers), tables)
         })
     }
@@ -161,7 +163,7 @@ impl Page {
         Ok([steps, within, around].concat())
     }
 
-    fn as_written(&self, span: &Span, seen_objects: bool) -> String {
+    pub(super) fn as_written(&self, span: &Span, seen_objects: bool) -> String {
         if seen_objects { self.text[span.bytes.clone()].to_owned() } else { self.seen(span) }
     }
 

@@ -43,6 +43,10 @@ pub enum LookError {
         "this would change only whether some words are struck, raised or lowered, which no redline shows; keep their signs"
     )]
     SameWords,
+    #[error(
+        "this would type hidden, struck, raised or lowered words anew as plain ones; move them with a move, or change the words around them by quote"
+    )]
+    Retyped,
 }
 
 /// Some characters that have any format.
@@ -62,6 +66,7 @@ struct Run {
     /// As much of that as a view shows. It has no signs around a raised `st`.
     signs: Look,
     emphasis: [bool; 3],
+    is_hidden: bool,
     /// One of its characters, by its offset before any step.
     model: Option<usize>,
 }
@@ -193,18 +198,27 @@ impl Looks {
     }
 }
 
+/// The words of a text, each with whether any of its characters has a flag.
+fn flagged_words(text: &str, flags: impl IntoIterator<Item = bool>) -> Vec<(String, bool)> {
+    let chars = Vec::from_iter(text.chars().zip(flags));
+    let words = chars.split(|(c, _)| !c.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.map(|word| (word.iter().flat_map(|it| it.0.to_lowercase()).collect(), word.iter().any(|it| it.1))).collect()
+}
+
 impl Page {
     /// Takes in order the stretches that have any format.
     pub fn with_looks(mut self, formats: &[Format]) -> Self {
         let (mut runs, mut chars, mut last) = (Vec::<Run>::new(), Vec::new(), None);
-        let (is_plain, mut formats) = (formats.iter().all(|it| it.look == [false; 3]), formats.iter().peekable());
+        let is_plain = formats.iter().all(|it| it.look == [false; 3] && !it.is_hidden);
+        let mut formats = formats.iter().peekable();
         for (at, c) in self.text.chars().enumerate().take_while(|_| !is_plain) {
             while formats.next_if(|it| it.chars.end <= at).is_some() {}
             let format = formats.peek().filter(|it| it.chars.start <= at);
             let own = (c != '\n').then_some(format.map(|it| it.chars.start));
             if std::mem::replace(&mut last, own) != own && own.is_some() {
                 let look = format.map_or(0, |it| it.look.iter().rev().fold(0, |look, &has| 2 * look + u8::from(has)));
-                runs.push(Run { look, emphasis: format.map_or([false; 3], |it| it.emphasis), ..Run::default() });
+                let (emphasis, is_hidden) = format.map_or(([false; 3], false), |it| (it.emphasis, it.is_hidden));
+                runs.push(Run { look, emphasis, is_hidden, ..Run::default() });
             }
             chars.push(if c == '\n' { MARK } else { runs.len() as u32 - 1 });
             if let Some(run) =
@@ -271,12 +285,41 @@ impl Page {
         Ok(retyped)
     }
 
+    /// Whether some steps delete words whose format their writer could not repeat, and write them again among the same neighbours.
+    fn retypes_unshown(&self, steps: &[Difference], wanted: &Wanted) -> bool {
+        let (looks, Looks { runs, .. }) = (&self.looks, &self.looks);
+        let is_unshown = |at: usize| {
+            let run = looks.chars.get(at).and_then(|&run| runs.get(run as usize));
+            run.is_some_and(|run| run.is_hidden || run.signs != 0 && wanted.looks.is_empty())
+        };
+        let offsets =
+            Looks { chars: (0..looks.chars.len() as u32).collect(), ..Looks::default() }.follow(steps, |_, _| NEW);
+        let mut is_lost = Vec::from_iter((0..looks.chars.len()).map(is_unshown));
+        offsets.iter().filter(|&&it| it < NEW).for_each(|&it| is_lost[it as usize] = false);
+        if !is_lost.contains(&true) {
+            return false;
+        }
+        let (old, new) = (flagged_words(&self.text, is_lost), apply(&self.text, steps));
+        let new = flagged_words(&new, offsets.iter().map(|&it| it >= NEW));
+        let is_flagged = |two: &&[(String, bool)]| two[0].1 || two[1].1;
+        let written =
+            rustc_hash::FxHashSet::from_iter(new.windows(2).filter(is_flagged).map(|it| [&it[0].0, &it[1].0]));
+        let pairs = Vec::from_iter(old.windows(2));
+        pairs.split(|two| !is_flagged(two)).any(|stretch| {
+            let again = stretch.iter().filter(|two| written.contains(&[&two[0].0, &two[1].0])).count();
+            again > 0 && 2 * again >= stretch.len()
+        })
+    }
+
     /// The same steps and models, with those that give each character its look.
     pub(super) fn dressed(&self, restated: Restated, wanted: &Wanted) -> Result<Restated, LookError> {
         let (Restated { mut steps, modelled: given }, looks) = (restated, &self.looks);
         if looks.chars.is_empty() {
             let is_plain = wanted.looks.iter().flatten().all(|&look| look == 0);
             return if is_plain { Ok(Restated { steps, modelled: given }) } else { Err(LookError::Missing) };
+        }
+        if self.retypes_unshown(&steps, wanted) {
+            return Err(LookError::Retyped);
         }
         let retyped = self.retyped(&steps, wanted)?;
         steps.extend(retyped.iter().cloned().map(Difference::Splice));

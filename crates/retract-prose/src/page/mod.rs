@@ -7,9 +7,11 @@
 mod adding;
 mod cells;
 mod counting;
+mod first_line;
 mod looks;
 mod naming;
 mod nearby;
+mod numbering;
 mod objects;
 mod pairing;
 mod restating;
@@ -21,6 +23,7 @@ use std::ops::Range;
 pub use adding::{AddError, Modelled};
 pub use cells::Table;
 pub use looks::{Format, LookError, Restated};
+use numbering::Sample;
 use rustc_hash::FxHashMap;
 pub(crate) use spelling::disguised;
 use spelling::{Spelling, With, undisguised};
@@ -255,7 +258,8 @@ impl Page {
     fn replace_in_word(&self, span: &Span, quote: &str, replacement: &str) -> Result<Restated, QuoteError> {
         let quoted = self.with_tokens(quote, quote);
         self.among_signs((span, Some(quote), replacement), |page, span, new| {
-            let (new, numbers) = page.without_numbers(span, new, Some(&quoted)).map_err(QuoteError::Numbered)?;
+            let (new, numbers) =
+                page.without_numbers(span, new, Sample::Quote(&quoted)).map_err(QuoteError::Numbered)?;
             Ok(page.restate(span, &new, &numbers, quote.contains(OBJECT)))
         })
     }
@@ -267,10 +271,7 @@ impl Page {
         }
         let all = Ruler::new(&self.text).span(0..self.text.len());
         self.among_signs((&all, None, new), |page, all, new| {
-            let (new, numbers) = match new.contains(OBJECT) || !page.is_numbered(new) {
-                true => (new.to_owned(), vec![None; new.split('\n').count()]),
-                false => page.without_numbers(all, new, None).map_err(RewriteError::Numbered)?,
-            };
+            let (new, numbers) = page.without_numbers(all, new, Sample::WholeText).map_err(RewriteError::Numbered)?;
             match tables {
                 [] => Ok(page.restate(all, &new, &numbers, new.contains(OBJECT))),
                 _ => page.restate_tables(all, (&new, &numbers), tables),
@@ -302,12 +303,25 @@ impl Page {
         if !self.is_word() {
             return crate::rewrite_clause(&self.text, clauses, clause, new, read).map(Restated::from);
         }
+        let (number, has_heading) = (self.number_of(clause), self.restates_first_line(clause, new));
         let mut whole = self.as_markdown(clauses, clause, |spelling, clauses, spelt| {
-            let new = spelling.with_headings(&spelt.span.bytes, &disguised(new));
-            let steps = crate::rewrite_clause(spelling.body(), clauses, spelt, &new, spelling.spelt(&read));
-            steps.map_err(|error| error.map(|passages| spelling.excerpts(&self.text, passages)))?;
-            let whole = crate::heading::with_heading(spelling.body(), clauses, spelt, &new);
-            Ok::<_, RewriteError>(undisguised(&whole.unwrap_or_default()))
+            let (body, written) = (spelling.body(), spelling.with_headings(&spelt.span.bytes, &disguised(new)));
+            let own = |error: RewriteError| error.map(|passages| spelling.excerpts(&self.text, passages));
+            let whole = match has_heading {
+                true => spelling.with_lead(spelt.span.bytes.start, written.trim()),
+                false => crate::clause::whole_clause(body, clauses, spelt, &written).map_err(own)?,
+            };
+            crate::clause::replace_clause(body, clauses, spelt, &whole, spelling.spelt(&read)).map_err(own)?;
+            Ok::<_, RewriteError>(match has_heading {
+                true => {
+                    let old = &self.text[clause.span.bytes.clone()];
+                    let (lead, new) = (&old[..old.len() - old.trim_start().len()], new.replace("\r\n", "\n"));
+                    let new = new.trim_start_matches('\n').trim_end();
+                    let is_led = new.starts_with(char::is_whitespace) || number.is_some_and(|it| new.starts_with(it));
+                    [if is_led { "" } else { lead }, new].concat()
+                }
+                false => self.with_heading_as_written(clause, &undisguised(&whole), new),
+            })
         })?;
         let Range { start, end } = clause.span.bytes;
         let line_end = self.text[end..].find('\n').map_or(self.text.len(), |by| end + by + 1);
@@ -325,7 +339,9 @@ impl Page {
             whole += &new[new.trim_end().len()..];
         }
         self.among_signs((&span, None, &whole), |page, span, whole| {
-            let (whole, numbers) = page.without_numbers(span, whole, None).map_err(RewriteError::Numbered)?;
+            let (whole, mut numbers) =
+                page.without_numbers(span, whole, Sample::Clause).map_err(RewriteError::Numbered)?;
+            numbers[0] = numbers[0].or(number.filter(|_| !whole.is_empty()));
             match &tables[..] {
                 [] => Ok(page.restate(span, &whole, &numbers, new.contains(OBJECT))),
                 tables => page.restate_tables(span, (&whole, &numbers), tables),

@@ -6,14 +6,17 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 
 use super::OBJECT;
+use crate::compare::hunks;
 use crate::distance::references::LINKS;
-use crate::has_whole_ends;
 use crate::outline::is_citing;
 use crate::renumber::texts_named;
+use crate::{has_whole_ends, sentences};
 
 /// How many characters on each side tell one place from another, and how many must agree for an object to be in its place.
 const CONTEXT: usize = 40;
 const LEAST_AGREEMENT: usize = 4;
+/// In bytes, how much of its sentence on each side.
+const SENTENCE_REACH: usize = 600;
 /// What a contract calls itself.
 const OWN_NAMES: [&str; 3] = ["Agreement", "Contract", "Terms"];
 /// How many places are weighed for all objects together.
@@ -75,6 +78,40 @@ fn settings(text: &str, at: usize, len: usize) -> [[&str; 2]; 2] {
     })
 }
 
+/// A text with the byte at which each of its sentences starts.
+struct Sentences<'a>(&'a str, Vec<usize>);
+
+impl<'a> Sentences<'a> {
+    fn new(text: &'a str) -> Self {
+        let (bytes, chars): (Vec<_>, Vec<_>) = text.char_indices().unzip();
+        Self(text, sentences(&chars).map(|it| bytes[it.start]).collect())
+    }
+
+    /// What stands before and after some bytes in their sentence.
+    fn around(&self, at: usize, len: usize) -> [&'a str; 2] {
+        let Self(text, starts) = self;
+        let start = starts[..starts.partition_point(|&it| it <= at)].last().map_or(0, |&it| it);
+        let end = starts.get(starts.partition_point(|&it| it < at + len)).map_or(text.len(), |&it| it);
+        let [start, end] = [start.max(at.saturating_sub(SENTENCE_REACH)), end.min(at + len + SENTENCE_REACH)];
+        [&text[text.ceil_char_boundary(start)..at], text[at + len..text.floor_char_boundary(end)].trim_end()]
+    }
+}
+
+/// How many characters are the same on each side of two places.
+fn agreement(old: [&str; 2], new: [&str; 2], most: usize) -> [usize; 2] {
+    let same = |(a, b): &(char, char)| a == b;
+    [
+        old[0].chars().rev().zip(new[0].chars().rev()).take(most).take_while(same).count(),
+        old[1].chars().zip(new[1].chars()).take(most).take_while(same).count(),
+    ]
+}
+
+/// Whether most of the words around two places are the same.
+fn share_words(old: [&str; 2], new: [&str; 2]) -> bool {
+    let [old, new] = [old, new].map(|it| FxHashSet::from_iter(it.into_iter().flat_map(str::split_whitespace)));
+    3 * old.intersection(&new).count() >= 2 * old.len().max(new.len()).saturating_sub(1)
+}
+
 /// Both texts with a name in the place of each object. `shown` is what those of `old` show.
 pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
     let (as_signs, sign) = (new.contains(OBJECT), OBJECT.to_string());
@@ -87,6 +124,15 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
         seen.extend(forms.get(index).copied());
         named_old.extend(words.chars().chain((index < shown.len()).then(|| name(index))));
     }
+    if forms.iter().all(|form| form.trim().is_empty()) {
+        return [named_old, new.to_owned()];
+    }
+    let (sentences, hunks) = ([Sentences::new(&seen), Sentences::new(new)], hunks(&seen, new));
+    // Where a comparison of words leaves a byte.
+    let follow = |at: usize| match hunks[..hunks.partition_point(|it| it.old.start <= at)].last() {
+        Some(last) => at.checked_sub(last.old.end).map(|by| last.new.end + by),
+        None => Some(at),
+    };
     let (mut found, mut candidates) = (BTreeMap::<&str, Vec<usize>>::new(), Vec::new());
     let mut typed = BTreeMap::<&str, FxHashSet<[&str; 2]>>::new();
     for (index, &form) in forms.iter().enumerate().filter(|(_, form)| !form.trim().is_empty()) {
@@ -114,12 +160,11 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
         let was_typed = |at: usize| {
             settings(new, at, form.len()).iter().zip(&own_settings).any(|(now, own)| now != own && typed.contains(now))
         };
-        let likely = all.partition_point(|&at| at * seen.len() < own * new.len());
+        let (followed, sentence) = (follow(own), sentences[0].around(own, form.len()));
+        let likely = all.partition_point(|&at| followed.map_or(at * seen.len() < own * new.len(), |it| at < it));
         for at in all.iter().skip(likely.saturating_sub(reach / 2)).take(reach) {
             let (before, after) = (&new[..*at], &new[at + form.len()..]);
-            let same = |(a, b): &(char, char)| a == b;
-            let left = seen[..own].chars().rev().zip(before.chars().rev()).take(CONTEXT).take_while(same).count();
-            let right = seen[own + form.len()..].chars().zip(after.chars()).take(CONTEXT).take_while(same).count();
+            let [left, right] = agreement([&seen[..own], &seen[own + form.len()..]], [before, after], CONTEXT);
             let is_in_place = left + right >= LEAST_AGREEMENT.min(seen.len() - form.len());
             let is_as_it_was = (left > 0 || own + at == 0) && (right > 0 || after.is_empty());
             let is_number = form.chars().all(|c| c.is_numeric() || c == '.');
@@ -127,7 +172,12 @@ pub fn with_names(old: &str, shown: &[&str], new: &str) -> [String; 2] {
                 && (is_as_it_was && is_in_place && !after.starts_with('.') || is_whole(at))
                 && !was_typed(*at)
             {
-                candidates.push((Reverse(left + right), index, *at));
+                // An object goes with its sentence, whatever has become of the sentences beside that.
+                let (now, has_stayed) = (sentences[1].around(*at, form.len()), followed == Some(*at));
+                let is_same = now == sentence;
+                let is_sure = has_stayed && (is_same || share_words(sentence, now));
+                let within: usize = agreement(sentence, now, CONTEXT).iter().sum();
+                candidates.push((Reverse((is_same, is_sure, within, left + right, has_stayed)), index, *at));
             }
         }
     }

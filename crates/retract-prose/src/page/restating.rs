@@ -1,48 +1,15 @@
-//! The steps that give a stretch of a Word document a new text, and keep its numbers, objects and paragraphs' formats.
+//! The steps that give a stretch of a Word document a new text, and keep its objects and paragraphs' formats.
 
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::objects::{named, with_names};
 use super::{Note, OBJECT, Page};
 use crate::compare::compare_paragraphs_in;
-use crate::outline::lines;
 use crate::{Difference, Span, Splice, apply, diff};
 
-/// More lines with one number are not told apart.
-const MOST_NAMESAKES: usize = 200;
-
-/// What could be a number at the start of a line.
-fn number_of(line: &str) -> Option<&str> {
-    let marker = lines(line).next()?.marker?;
-    let is_number = crate::around_number(line).1.is_some() || !marker.has_word() && marker.label.contains('.');
-    is_number.then(|| line.split_whitespace().next()).flatten()
-}
-
 impl Page {
-    /// The automatic numbers of the lines that begin in a stretch, each with how many have it.
-    fn numbers(&self, span: &Span) -> FxHashMap<&str, usize> {
-        let (before, own) = (&self.text[..span.bytes.start], &self.text[span.bytes.clone()]);
-        let rest = if own.ends_with('\n') {
-            0
-        } else {
-            1 + self.text[span.bytes.end..].chars().take_while(|&c| c != '\n').count()
-        };
-        let first = if before.is_empty() || before.ends_with('\n') {
-            0
-        } else {
-            own.chars().position(|c| c == '\n').map_or(usize::MAX, |at| at + 1)
-        };
-        let (end, mut numbers) = (span.chars.end + rest, FxHashMap::default());
-        for (_, note) in self.notes_in(span.chars.start.saturating_add(first).min(end)..end) {
-            if let Note::Mark(super::Mark { number: Some(number), .. }) = note {
-                *numbers.entry(&number[..]).or_default() += 1;
-            }
-        }
-        numbers
-    }
-
     /// What each object in a stretch shows.
     fn shown_in(&self, span: &Span) -> Vec<&str> {
         let shown = |(_, at): (char, usize)| {
@@ -55,91 +22,6 @@ impl Page {
     pub(super) fn seen(&self, span: &Span) -> String {
         let shown = self.text[span.bytes.clone()].split(OBJECT).zip(self.shown_in(span).into_iter().chain([""]));
         shown.flat_map(|(words, shown)| [words, shown]).collect()
-    }
-
-    /// Whether a whole text was made from the numbered view.
-    pub(super) fn is_numbered(&self, new: &str) -> bool {
-        let whole = crate::span::Ruler::new(&self.text).span(0..self.text.len());
-        let (mut numbers, seen) = (self.numbers(&whole), self.seen(&whole));
-        let all: usize = numbers.values().sum();
-        let ends = self.text.chars().enumerate().filter(|(_, c)| *c == '\n');
-        let are_numbered = ends.map(|(at, _)| self.mark_at(at).is_some_and(|mark| mark.number.is_some()));
-        let clauses = seen.lines().zip(are_numbered).filter(|&(line, is)| is && !line.trim().is_empty());
-        let (clauses, kept) = (FxHashSet::from_iter(clauses.map(|it| it.0)), FxHashSet::from_iter(seen.lines()));
-        let typed = FxHashSet::from_iter(kept.iter().filter_map(|line| line.split_whitespace().next()));
-        // If it has few of the numbers, the clauses that it does have show whether they were read with theirs.
-        let (mut found, mut with, mut without) = (0, 0, 0);
-        for line in new.lines() {
-            without += usize::from(clauses.contains(line));
-            let Some((number, rest)) = unnumbered(line, &mut numbers) else { continue };
-            let is_printed = line.starts_with(number) && !typed.contains(number);
-            (found, with) =
-                (found + 1, with + usize::from(!kept.contains(line) && (is_printed || clauses.contains(rest))));
-        }
-        2 * found > all || with > without
-    }
-
-    /// A stretch's new lines without the numbers that its lines have now, and those numbers. The error is any other number.
-    pub(super) fn without_numbers(
-        &self,
-        span: &Span,
-        new: &str,
-        quote: Option<&str>,
-    ) -> Result<(String, Vec<Option<&str>>), String> {
-        let (mut numbers, old) = (self.numbers(span), &self.text[span.bytes.clone()]);
-        let is_automatic =
-            !numbers.is_empty() || self.mark_at(span.chars.end).is_some_and(|mark| mark.number.is_some());
-        let seen = self.seen(span);
-        let kept = FxHashSet::from_iter(old.lines().chain(seen.lines()));
-        let typed = FxHashSet::from_iter(kept.iter().copied().filter_map(number_of));
-        let starts_line = span.bytes.start == 0 || self.text[..span.bytes.start].ends_with('\n');
-        // Whoever quotes `6 routers` without its number means no number by the `2` of `2 routers`.
-        let has_number = |line: &str| !seen.contains(line) && number_at(line, &numbers).is_some();
-        let saw_numbers = quote.is_none_or(|quote| quote.lines().any(has_number));
-        let may_be_word = |line: &str, (number, rest): (&str, &str)| {
-            let first = line[..line.len() - rest.len()].trim();
-            first.chars().all(char::is_alphanumeric) && (first != number || !rest.starts_with(char::is_uppercase))
-        };
-        // A contract may have both a typed `(b)` and an automatic one. A line is the kind whose words it shares.
-        let (mut namesakes, mut end) = (FxHashMap::<_, Vec<_>>::default(), span.chars.start);
-        for line in old.split('\n').take_while(|_| !typed.is_empty()) {
-            end += line.chars().count() + 1;
-            let automatic = self.mark_at(end - 1).and_then(|mark| mark.number.as_deref());
-            let number = automatic.or_else(|| number_of(line)).filter(|it| typed.contains(it));
-            number.into_iter().for_each(|it| namesakes.entry(it).or_default().push((line, automatic.is_none())));
-        }
-        let is_typed = |line: &str| {
-            let Some(all) = line.split_whitespace().next().and_then(|it| namesakes.get(it)) else { return false };
-            let words = FxHashSet::from_iter(line.split_whitespace().skip(1));
-            let likeness = |&(other, is_typed): &(&str, bool)| {
-                let other = FxHashSet::from_iter(other.split_whitespace().skip(is_typed.into()));
-                (1000 * words.intersection(&other).count() / (words.len() + other.len()).max(1), !is_typed)
-            };
-            all.len() <= MOST_NAMESAKES && all.iter().map(likeness).max().is_some_and(|(_, is_automatic)| !is_automatic)
-        };
-        let line = |(index, line): (usize, &str)| match line.strip_suffix('\r').unwrap_or(line) {
-            line if index == 0 && !starts_line || kept.contains(line) || is_typed(line) => Ok((line.to_owned(), None)),
-            line if (saw_numbers || !number_at(line, &numbers).is_some_and(|it| may_be_word(line, it)))
-                && let Some((number, rest)) = unnumbered(line, &mut numbers) =>
-            {
-                Ok((rest.to_owned(), Some(number)))
-            }
-            line => match number_of(line).filter(|number| is_automatic && !typed.contains(number)) {
-                Some(number) => Err(number.to_owned()),
-                None => Ok((line.to_owned(), None)),
-            },
-        };
-        // Among paragraphs with no blank line between them, one that parts new ones would be an empty clause.
-        // In a table it is an emptied cell.
-        let flow = self.mark_at(span.chars.end).map(|mark| mark.flow);
-        let is_elsewhere = |(_, note): &(usize, Note)| matches!(note, Note::Mark(mark) if Some(mark.flow) != flow);
-        let is_dense =
-            is_automatic && !kept.contains("") && !self.notes_in(span.chars.clone()).iter().any(is_elsewhere);
-        let inner = if is_dense { 1..new.matches('\n').count() } else { 0..0 };
-        let is_meant = |(index, line): &(usize, &str)| !inner.contains(index) || !matches!(*line, "" | "\r");
-        let (lines, numbers): (Vec<_>, Vec<_>) =
-            new.split('\n').enumerate().filter(is_meant).map(line).collect::<Result<_, _>>()?;
-        Ok((lines.join("\n"), numbers))
     }
 
     /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.
@@ -180,7 +62,9 @@ fn with_leading(old: &str, new: String, is_unseen: impl Fn(char) -> bool) -> Str
     let (mut splices, mut out, [mut at, mut done]) = (splices.iter().peekable(), String::new(), [0; 2]);
     let (mut growth, mut gone_to) = (0usize, 0);
     for line in old.split_inclusive('\n') {
-        while let Some(splice) = splices.next_if(|it| it.at.wrapping_sub(growth) <= at) {
+        let len = line.chars().filter(|&c| !is_unseen(c)).count();
+        let rewords = |it: &Splice| (1..len).contains(&it.delete) && !it.insert.contains('\n');
+        while let Some(splice) = splices.next_if(|it| it.at.wrapping_sub(growth) + usize::from(rewords(it)) <= at) {
             gone_to = splice.at.wrapping_sub(growth) + splice.delete;
             growth = growth.wrapping_add(splice.insert.chars().count()).wrapping_sub(splice.delete);
         }
@@ -194,30 +78,9 @@ fn with_leading(old: &str, new: String, is_unseen: impl Fn(char) -> bool) -> Str
                 }
             }
         }
-        at += line.chars().filter(|&c| !is_unseen(c)).count();
+        at += len;
     }
     out + &String::from_iter(&chars[done..])
-}
-
-/// The one of the numbers that a line begins with, and the rest of the line.
-fn number_at<'a, 'b>(line: &'a str, numbers: &FxHashMap<&'b str, usize>) -> Option<(&'b str, &'a str)> {
-    let line = line.trim_start_matches(' ');
-    let ends = line.match_indices(char::is_whitespace).map(|(at, _)| at).chain([line.len()]).take(4);
-    Vec::from_iter(ends).into_iter().rev().find_map(|end| {
-        let (bare, mut rest) = (line[..end].trim_end_matches('.'), line[end..].chars());
-        let unused = |form: String| numbers.get_key_value(&form[..]).filter(|(_, count)| **count > 0);
-        let (known, _) = [bare.to_owned(), format!("{bare}.")].into_iter().find_map(unused)?;
-        rest.next();
-        Some((*known, rest.as_str()))
-    })
-}
-
-/// The same, and that number is then used up.
-fn unnumbered<'a, 'b>(line: &'a str, numbers: &mut FxHashMap<&'b str, usize>) -> Option<(&'b str, &'a str)> {
-    let (known, rest) = number_at(line, numbers)?;
-    // A bullet stands before any number of lines.
-    *numbers.get_mut(known)? -= usize::from(known.chars().count() > 1 || known.contains(char::is_numeric));
-    Some((known, rest))
 }
 
 /// Splices that lead to `wanted` and insert no object. Those that stand in another order there are first moved.

@@ -142,6 +142,11 @@ impl Page {
     }
 }
 
+/// Some words without the signs of a view, or tokens for those.
+pub(super) fn without_signs(words: &str) -> String {
+    SIGNS.iter().fold(words.replace(is_token, ""), |words, (sign, _)| words.replace(sign, ""))
+}
+
 fn is_token(c: char) -> bool {
     (SIGNS[0].1..=SIGNS[SIGNS.len() - 1].1).contains(&c)
 }

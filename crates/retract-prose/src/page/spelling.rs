@@ -162,6 +162,14 @@ impl Spelling {
         spelt.into_iter().map(own).collect()
     }
 
+    /// A new text for the lines from a byte on, with the number or the marks that were put in before the first.
+    pub fn with_lead(&self, at: usize, new: &str) -> String {
+        let next = self.changes.get(self.changes.partition_point(|[_, it]| it.start < at));
+        let lead =
+            next.filter(|[own, it]| own.is_empty() && it.start == at).map_or("", |[_, it]| &self.text[it.clone()]);
+        [if new.starts_with(lead) || new.starts_with('#') { "" } else { lead }, new].concat()
+    }
+
     /// A new text for a stretch, with the marks of the headings that it repeats. Its writer has never seen those.
     pub fn with_headings(&self, stretch: &Range<usize>, new: &str) -> String {
         let old = &self.text[stretch.clone()];

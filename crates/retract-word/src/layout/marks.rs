@@ -1,5 +1,7 @@
 //! Reads the tables and the emphasis of a Markdown view that a writer has changed.
 
+use std::borrow::Cow;
+
 use rustc_hash::FxHashSet;
 
 use super::rows::Cells;
@@ -61,12 +63,26 @@ struct Stars {
     is_mark: bool,
 }
 
+/// A word with a sign of its own for each row of letters, if it has several rows of stars.
+fn shape(word: &str) -> Option<String> {
+    word.split(|c| c != '*').filter(|stars| !stars.is_empty()).nth(1)?;
+    let mut signs = Vec::from_iter(word.chars().map(|c| if c.is_alphanumeric() { '\0' } else { c }));
+    signs.dedup_by(|a, b| (*a, *b) == ('\0', '\0'));
+    Some(signs.into_iter().collect())
+}
+
+/// The words of a Markdown view, and their shapes, in which a word with other letters has the view's stars too.
+pub(super) fn words_of(view: &str) -> FxHashSet<Cow<'_, str>> {
+    view.split_whitespace().flat_map(|word| shape(word).map(Cow::from).into_iter().chain([word.into()])).collect()
+}
+
 /// A line without emphasis and escapes. Outside the view's `unchanged` words only stars that pair are emphasis, since the writer
 /// may mean a product, a note or a redaction.
-pub(super) fn unmarked(line: &str, unchanged: &FxHashSet<&str>) -> String {
+pub(super) fn unmarked(line: &str, unchanged: &FxHashSet<Cow<str>>) -> String {
     let (mut bare, mut rows) = (String::new(), Vec::new());
     for word in line.split_inclusive(char::is_whitespace) {
-        let (mut chars, is_mark) = (word.chars().peekable(), unchanged.contains(word.trim_end()));
+        let (mut chars, own) = (word.chars().peekable(), word.trim_end());
+        let is_mark = unchanged.contains(own) || shape(own).is_some_and(|it| unchanged.contains(&*it));
         while let Some(c) = chars.next() {
             if c != '*' {
                 bare.push(chars.next_if(|&next| c == '\\' && "\\*|".contains(next)).unwrap_or(c));

@@ -4,11 +4,12 @@
 //! back, and the empty paragraphs that the view leaves out stay where they were, unless their cell goes. Tables are paired
 //! [row by row](super::rows) first, so that a piece is looked for only in its own cell.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::marks::{BREAK, Block, blocks_of, unmarked};
+use super::marks::{BREAK, Block, blocks_of, unmarked, words_of};
 use super::rows::{Cells, NoSuchRow, partners};
 use super::unlining::{self, OldLine, Place, Table};
 use super::views::{MERGED_WITH_ABOVE, MERGED_WITH_LEFT, MOST_COLUMNS, NO_CELL, is_beside, spell};
@@ -49,7 +50,7 @@ struct Reader<'a> {
     is_markdown: bool,
     has_inner_tables: bool,
     /// The words of the Markdown view, and how lines begin that are no headings.
-    unchanged: FxHashSet<&'a str>,
+    unchanged: FxHashSet<Cow<'a, str>>,
     typed_starts: FxHashSet<String>,
 }
 
@@ -79,7 +80,9 @@ impl Layout<'_> {
         let unviewed = self.without_marks(range.clone(), new)?;
         let Unviewed { text, tables } =
             unviewed.unwrap_or_else(|| Unviewed { text: new.to_owned(), tables: Vec::new() });
-        Ok(Unviewed { tables: self.cells_in(range, &text, tables)?, text })
+        // A clause ends before its last line's end, which is all that an empty line has.
+        let is_in_cell = !tables.is_empty() && self.state.text().chars().nth(range.end as usize) == Some('\n');
+        Ok(Unviewed { tables: self.cells_in(range.start..range.end + u32::from(is_in_cell), &text, tables)?, text })
     }
 
     /// Which lines of a `text` without marks are which cell, given the outermost `tables` if its writer has said those.
@@ -166,7 +169,7 @@ impl Layout<'_> {
         if !is_markdown && !has_symbols && !paragraphs.iter().filter(|it| self.is_left_out(it)).any(lacks) {
             return Ok(None);
         }
-        let (unchanged, typed_starts) = (markdown.split_whitespace().collect(), numbered.lines().map(start).collect());
+        let (unchanged, typed_starts) = (words_of(&markdown), numbered.lines().map(start).collect());
         let has_inner_tables = paragraphs.iter().any(|it| self.places(it).len() > 1);
         let reader = Reader { chars: &chars, is_markdown, has_inner_tables, unchanged, typed_starts };
         let (old, blocks) = (self.pieces(&paragraphs, &range, &reader), blocks_of(new));

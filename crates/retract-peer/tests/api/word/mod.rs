@@ -9,6 +9,7 @@ mod names;
 mod parties;
 mod refusals;
 mod replies;
+mod rewriting;
 mod sending;
 
 use base64::Engine as _;
