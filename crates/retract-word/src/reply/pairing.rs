@@ -1,5 +1,6 @@
 //! Finds which rows, cells, objects or headers of two files are the same, by their words. No ID survives every editor.
 
+use std::cmp::Reverse;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
@@ -7,8 +8,13 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{Track, rising};
 
-/// Where more than so many differ on each side, they are paired by their order alone.
+/// Where more than so many differ on each side, only those that share a word are compared, from the rarest word on.
 const MOST_COMPARED: usize = 100;
+/// So many such pairs are weighed for each thing, and so often for what is left between them.
+const PAIRS_EACH: usize = 100;
+const ROUNDS: usize = 3;
+/// Of 1,000, how alike two of those must be.
+const ALIKE: usize = 300;
 
 /// Some things with their order forgotten.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -71,7 +77,7 @@ pub fn pair(old: &[Candidate], new: &[Candidate]) -> Vec<[Option<usize>; 2]> {
     let kept = rising::heaviest(&Vec::from_iter(sure.iter().map(|&[a, b]| (a, 2 - u64::from(new[b].is_inserted)))));
     let (mut pairs, mut done) = (Vec::new(), [0, 0]);
     for ends in kept.into_iter().map(|index| sure[index]).chain([[old.len(), new.len()]]) {
-        pairs.extend(best_pairs([old, new], done[0]..ends[0], done[1]..ends[1]));
+        pairs.extend(changed_pairs([old, new], [done[0]..ends[0], done[1]..ends[1]], ROUNDS));
         pairs.push(ends.map(Some));
         done = ends.map(|end| end + 1);
     }
@@ -102,6 +108,50 @@ pub fn without_overwriting(
     pairs.into_iter().flat_map(part).collect()
 }
 
+/// Those of a stretch that has no twins.
+fn changed_pairs(all: [&[Candidate]; 2], [old, new]: [Range<usize>; 2], rounds: usize) -> Vec<[Option<usize>; 2]> {
+    let is_long = old.len().min(new.len()) > MOST_COMPARED && rounds > 0;
+    let kin = if is_long { kin(all, [old.clone(), new.clone()]) } else { Vec::new() };
+    if kin.is_empty() {
+        return best_pairs(all, old, new);
+    }
+    let (mut pairs, mut done) = (Vec::new(), [old.start, new.start]);
+    for ends in kin.into_iter().chain([[old.end, new.end]]) {
+        pairs.extend(changed_pairs(all, [done[0]..ends[0], done[1]..ends[1]], rounds - 1));
+        pairs.push(ends.map(Some));
+        done = ends.map(|end| end + 1);
+    }
+    pairs.pop();
+    pairs
+}
+
+/// The best pairs in order, of those that share a word that is rare enough to try all who have it.
+fn kin(all: [&[Candidate]; 2], within: [Range<usize>; 2]) -> Vec<[usize; 2]> {
+    let mut holders = FxHashMap::<u64, [Vec<usize>; 2]>::default();
+    for (side, own) in within.iter().enumerate() {
+        for index in own.clone() {
+            let words = all[side][index].bag.0.chunk_by(|a, b| a == b);
+            words.for_each(|word| holders.entry(word[0]).or_default()[side].push(index));
+        }
+    }
+    let mut holders = Vec::from_iter(holders);
+    holders.sort_unstable_by_key(|(word, [old, new])| (old.len() * new.len(), *word));
+    let (mut room, mut tried) = (PAIRS_EACH * (within[0].len() + within[1].len()), Vec::new());
+    for (_, [old, new]) in holders {
+        let Some(left) = room.checked_sub(old.len() * new.len()) else { break };
+        room = left;
+        tried.extend(new.iter().flat_map(|&b| old.iter().map(move |&a| (b as u32, Reverse(a as u32)))));
+    }
+    tried.sort_unstable();
+    tried.dedup();
+    let pairs = tried.into_iter().map(|(b, Reverse(a))| [a as usize, b as usize]);
+    let pairs = Vec::from_iter(pairs.filter(|&[a, b]| all[0][a].bag.likeness(&all[1][b].bag) >= ALIKE));
+    // Two pairs that share one of their things have falling keys.
+    let item = |&[a, b]: &[usize; 2]| ((a + 1) * all[1].len() - b, all[0][a].score(&all[1][b]) as u64);
+    rising::heaviest(&Vec::from_iter(pairs.iter().map(item))).into_iter().map(|index| pairs[index]).collect()
+}
+
+/// By their order alone if they are many, since no words tell those apart.
 fn best_pairs(all: [&[Candidate]; 2], mut old: Range<usize>, mut new: Range<usize>) -> Vec<[Option<usize>; 2]> {
     let score = |old: usize, new: usize| all[0][old].score(&all[1][new]);
     // By how many are left on each side.

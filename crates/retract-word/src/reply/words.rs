@@ -19,6 +19,8 @@ use crate::{OBJECT, Track};
 const NEAR: usize = 24;
 /// How many characters are read for one place, to try its changes one by one.
 const PATIENCE: usize = 200_000;
+/// How many readings of a place are followed side by side.
+const MOST_READINGS: usize = 32;
 
 /// By author of the file: the first with that name, and whether they are [new](crate::State::newcomers).
 pub type Names<'a> = (&'a [u32], &'a [bool]);
@@ -159,6 +161,38 @@ fn changes(file: &[(char, Track)]) -> (Vec<[usize; 2]>, usize) {
     (file.iter().map(number).collect(), count)
 }
 
+/// Which changes are theirs, if rejecting just those gives the base. Coming closer step by step may miss that.
+fn exact_reading(base: &[char], file: &[(char, Track)], changes: &[[usize; 2]], count: usize) -> Option<Vec<bool>> {
+    // Each reading so far: how much of the base it has used, whether its last insertion and deletion are theirs, and what it came from.
+    let (mut steps, mut last, mut start) = (vec![(0, [false; 2], 0)], [0; 2], 0);
+    let (mut alive, stretches) = (0..1, Vec::from_iter(changes.chunk_by(|a, b| a == b)));
+    for stretch in &stretches {
+        let (own, words) = (stretch[0], &file[start..start + stretch.len()]);
+        for (from, choice) in alive.clone().flat_map(|from| (0..4).map(move |it| (from, [it & 1 != 0, it & 2 != 0]))) {
+            let (at, before, _) = steps[from];
+            let is_free =
+                |it: usize| if own[it] == 0 { !choice[it] } else { own[it] != last[it] || choice[it] == before[it] };
+            let len = if !choice[0] && (own[1] == 0 || choice[1]) { words.len() } else { 0 };
+            let fits = || base.get(at..at + len).is_some_and(|it| it.iter().zip(words).all(|(a, b)| *a == b.0));
+            let found = &steps[alive.end..];
+            if (0..2).all(is_free)
+                && found.len() < MOST_READINGS
+                && fits()
+                && found.iter().all(|it| (it.0, it.1) != (at + len, choice))
+            {
+                steps.push((at + len, choice, from));
+            }
+        }
+        (alive, last, start) = (alive.end..steps.len(), own, start + stretch.len());
+    }
+    let (mut step, mut theirs) = (alive.find(|&it| steps[it].0 == base.len())?, vec![false; count + 1]);
+    for stretch in stretches.into_iter().rev() {
+        (0..2).for_each(|it| theirs[stretch[0][it]] = steps[step].1[it]);
+        step = steps[step].2;
+    }
+    Some(theirs)
+}
+
 /// The author of a difference that looks silent, if they only retyped their own open insertion. Word keeps no trace of that.
 fn amender(
     gone: &[char],
@@ -234,6 +268,9 @@ fn explain(
         if let Some(closer) = Some(distance(&tried)).filter(|&distance| distance < least) {
             (least, theirs) = (closer, tried);
         }
+    }
+    if least > 0 {
+        theirs = exact_reading(base, file, &changes, count).unwrap_or(theirs);
     }
     // Closeness misleads where they have rejected a change of ours, since no reading is the base then.
     let ((mut differences, there), guess) = (silent(&theirs), theirs.clone());

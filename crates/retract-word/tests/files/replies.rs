@@ -233,3 +233,32 @@ fn joining_paragraphs_of_two_styles_is_no_change_of_format_whoever_did_it() {
         assert_eq!(reply(base, &File::unpack(&joined.redline(&first, "Ann"))).not_applied, []);
     }
 }
+
+#[test]
+fn a_counter_offer_is_tracked_whatever_digits_the_offers_share() {
+    let sums = &["30", "45", "60", "75", "90", "120"];
+    let offers = sums.iter().flat_map(|a| sums.iter().flat_map(move |b| sums.iter().map(move |c| [a, b, c])));
+    for [first, asked, ours] in offers.filter(|[a, b, c]| a != b && b != c && a != c) {
+        for last in sums.iter().filter(|it| ![first, ours].contains(it)) {
+            let earlier = [del("Bob", first), ins("Bob", &del("Ada", asked)), ins("Ada", &del("Bob", ours))].concat();
+            let file = |offer: String| File::new(&p(&(run("Buyer pays within ") + &offer + &run(" days."))));
+            let found = changes(&file(run(ours)), &file(earlier + &ins("Bob", last)));
+            assert_eq!(found, [format!("Bob: [{ours}]{{{last}}}")], "after {first} and {asked}");
+        }
+    }
+}
+
+#[test]
+fn a_long_table_is_paired_as_a_short_one_is() {
+    let prices = |items: &mut dyn Iterator<Item = usize>, rise: usize| {
+        let line = |n: usize| row(&[format!("Item{n} licence 12 months"), format!("{}.00", 100 + rise + n % 7 * 50)]);
+        File::new(&(table(&Vec::from_iter(items.map(line))) + &p("Signed.")))
+    };
+    for count in [10, 120, 3_000] {
+        let base = Draft::of(&prices(&mut (0..count), 0));
+        let found = reply(&base, &prices(&mut (1..count).filter(|&n| n != count / 2), 5));
+        let renamed = found.changes.iter().filter(|it| it.insert.contains(char::is_alphabetic)).count();
+        let priced = found.changes.iter().filter(|it| !it.insert.is_empty()).count();
+        assert_eq!((renamed, priced), (0, count - 2), "of {count} rows");
+    }
+}
