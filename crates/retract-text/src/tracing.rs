@@ -170,8 +170,9 @@ impl Document {
         }
         let new = newer.bearing(&OpSet::of_slots(old.iter().map(|it| it.slots)), &moved);
         runs.dedup();
-        let both =
-            [base.traced(older, old.into_iter(), outside), newer.traced(newer, new.into_iter().map(piece), outside)];
+        // An open insertion that the older version hides is back because of what has happened since.
+        let new = new.into_iter().map(|(slots, ops)| Piece::new(slots, later_cause(&ops).or_else(|| open_cause(&ops))));
+        let both = [base.traced(older, old.into_iter(), outside), newer.traced(newer, new, outside)];
         Ok(both.map(|traced| Traced { open: runs.clone(), ..traced }))
     }
 

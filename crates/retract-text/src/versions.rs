@@ -117,7 +117,17 @@ impl Between {
         let ops = Ops::normalize(one.iter().chain(other).map(differing).filter(|ops| !ops.is_empty())).into_vec();
         let step = |ops: &Ops| {
             let run = Some(history.chain(ops.chain)).filter(|chain| !chain.edits_text)?.run;
-            let targets = history.targets_beneath(run).into_iter().map(|it| &history.targets[it as usize]);
+            let mut targets = history.targets_beneath(run);
+            // `keep` writes no level, and neither does the undo of one for the edits that it had kept.
+            for step in Vec::from_iter(targets.iter().filter_map(|&it| history.step_named(it)).chain([run])) {
+                let chain = history.chain(history.opening(step).chain);
+                chain.each_effect(chain.first_seq..chain.next_seq, |_, effect| {
+                    if let Effect::Target(Link::Spares, kept) = effect {
+                        targets.push(kept);
+                    }
+                });
+            }
+            let targets = targets.into_iter().map(|it| &history.targets[it as usize]);
             let edits = OpSet::new(history, targets.flat_map(|target: &Target| history.target_ops(target)));
             (!edits.ops.is_empty()).then_some((run, edits))
         };

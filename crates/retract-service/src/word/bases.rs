@@ -8,7 +8,8 @@ use retract_word::{Dialect, Reply as Differences, State};
 
 use super::exports::{DIALECT, kept_highlights};
 use super::imports::{RECORD, Record, Returned, element};
-use super::outside::{has_new_comments, with_open_changes};
+use super::outside::with_open_changes;
+use super::remarks::has_new_comments;
 use super::source::{Stored, reserve_tracing};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;

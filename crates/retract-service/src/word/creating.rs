@@ -91,7 +91,7 @@ impl Incoming {
         }
         let [stored, read] = [threads, &self.opened.threads].map(|all| all.iter().flat_map(|it| &it.comments));
         for (run, (_, comment)) in
-            written.into_iter().zip(stored.zip(read)).filter(|(_, (stored, read))| stored != read)
+            written.added.into_iter().zip(stored.zip(read)).filter(|(_, (stored, read))| stored != read)
         {
             scribe.record(&[(&comments::attribute(run, comments::WORDS), &comment.text)], None)?;
         }

@@ -240,7 +240,7 @@ impl Returned {
 
         let result = Vec::from_iter(scribe.document.text_at(&version)?.chars());
         let text = (&version, result.len() as u32);
-        let comments = scribe.comments(text, &found.threads_in(&result, &self.opened), Some(&self.from))?.len() as u32;
+        let remarks = scribe.comments(text, &found.threads_in(&result, &self.opened), Some(&self.from))?;
         let (mut not_applied, mut formats) = (Vec::new(), 0);
         for (retract_word::NotApplied { kind, text: words, at }, place) in
             found.not_applied.iter().zip(found.places_in(&result))
@@ -269,13 +269,22 @@ impl Returned {
                 run: Some(run.to_string()),
             }
         }));
+        warnings.extend(remarks.altered.iter().map(|[was, now]| FileWarning {
+            kind: WarningKind::NotApplied,
+            message: format!(
+                "The file of {} has your comment “{was:.200}” as “{now:.200}”. Yours stays, with that as their answer.",
+                self.from
+            ),
+            at: None,
+            run: None,
+        }));
         let record = Record {
             warnings,
             hash: self.hash.clone(),
             base: base.to_string(),
             version: version.to_string(),
             runs,
-            comments,
+            comments: remarks.added.len() as u32,
             not_applied,
         };
         let named = Named { version: version.to_string(), to: None, from: Some(self.from.clone()) };

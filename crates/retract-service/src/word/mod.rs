@@ -5,7 +5,8 @@
 //! | `source` | A version's text with what each character is to the file |
 //! | `reading` | Paragraphs, views, and the page that quotes and clauses are found in |
 //! | `guard` | The edits that a Word document refuses |
-//! | `outside` | The runs and comments of those who wrote in a file |
+//! | `outside` | The runs of those who wrote in a file |
+//! | `remarks` | Their comments |
 //! | `creating`, `exports`, `imports` | A file that comes in, goes out and comes back |
 //! | `agreed` | Words that a reply adds where we have added some too |
 //! | `bases` | What a returned file is compared with |
@@ -22,6 +23,7 @@ pub mod imports;
 mod outside;
 mod parties;
 mod reading;
+mod remarks;
 pub mod sender;
 mod source;
 

@@ -10,7 +10,7 @@ use retract_api::{AuthorKind, Code, limits};
 use retract_prose::name_key;
 use retract_sync::attribute::OUTSIDE;
 use retract_text::{Change, Document, Key, Kinship, Marked, Review, RunId, Signature, Unit, Version, Written};
-use retract_word::{Author, Comment, Map, Source, State, Thread};
+use retract_word::{Author, Map, Source, State};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ impl Outside {
         serde_json::from_str(document.attribute_of(run, OUTSIDE)?).ok()
     }
 
-    fn claimed(Author { name, time_ms }: &Author) -> Self {
+    pub(super) fn claimed(Author { name, time_ms }: &Author) -> Self {
         Self { name: name.clone(), time_ms: *time_ms, untracked: false }
     }
 }
@@ -188,112 +188,8 @@ impl Scribe<'_> {
         let anchors = Some([anchors.start, anchors.end].map(|anchor| anchor.to_string()));
         self.record(&[(comments::THREADS, &to_value(&Note { anchors, ..note }))], None)
     }
-
-    /// Adds the comments that the document lacks, and gives their names.
-    pub fn comments(&mut self, text: (&Version, u32), threads: &[Thread], from: Option<&str>) -> Result<Vec<RunId>> {
-        check_count("comments", threads.iter().map(|thread| thread.comments.len()).sum(), limits::FILE_COMMENTS)?;
-        let (mut known_threads, mut added) = (Known::threads(self.document), Vec::new());
-        let note = |Comment { author, text }: &Comment| Note {
-            text: text.clone(),
-            shared: from.is_some(),
-            from: from.map(str::to_owned),
-            outside: Some(Outside::claimed(author)),
-            ..Note::default()
-        };
-        for Thread { range, resolved, comments } in threads {
-            let known = known_threads.take(&comments[0]);
-            let thread = known.map_or_else(|| self.thread(text, range, note(&comments[0])), Ok)?;
-            added.extend(known.is_none().then_some(thread));
-            let replies = comments::attribute(thread, comments::REPLY);
-            for reply in known_threads.new_replies(self.document, thread, &comments[1..]) {
-                added.push(match comments::is_deleted(self.document, thread) {
-                    true => self.thread(text, range, note(reply))?,
-                    false => self.record(&[(&replies, &to_value(&note(reply)))], None)?,
-                });
-            }
-            if *resolved && known.is_none() {
-                self.record(&[(&comments::attribute(thread, comments::RESOLVED), comments::YES)], None)?;
-            }
-        }
-        Ok(added)
-    }
 }
 
-fn check_count(things: &str, count: usize, most: usize) -> Result<()> {
+pub(super) fn check_count(things: &str, count: usize, most: usize) -> Result<()> {
     if count > most { Err(Failure::new(Code::TooLarge, format!("a file may have {most} {things}"))) } else { Ok(()) }
-}
-
-/// Whether a file has a comment that the document lacks.
-pub fn has_new_comments(document: &Document, threads: &[Thread]) -> bool {
-    let mut known = Known::threads(document);
-    threads.iter().any(|Thread { comments, .. }| {
-        known.take(&comments[0]).is_none_or(|thread| !known.new_replies(document, thread, &comments[1..]).is_empty())
-    })
-}
-
-/// By their words, the writes of one attribute that a file may hold, since they came in one or have been shared.
-struct Known(FxHashMap<String, Vec<Trace>>);
-
-#[derive(Clone)]
-struct Trace {
-    run: RunId,
-    time_ms: u64,
-    /// The name that it bears in a file. That of an agent's comment depends on who exports it.
-    name: Option<String>,
-}
-
-impl Known {
-    /// In the text's order, as a file has them, which tells those with the same words apart.
-    fn threads(document: &Document) -> Self {
-        Self::of(document, comments::threads(document))
-    }
-
-    fn of(document: &Document, writes: Vec<retract_text::AttributeWrite>) -> Self {
-        let mut known = FxHashMap::<_, Vec<_>>::default();
-        for retract_text::AttributeWrite { run, value } in writes {
-            let Some(note) = Note::read(document, run, value) else { continue };
-            let was_shared = || !document.writes_of(&comments::attribute(run, comments::SHARED)).is_empty();
-            if note.shared || note.outside.is_some() || was_shared() {
-                let person = document.signature(run).filter(|by| by.kind != retract_text::AuthorKind::Agent);
-                let name = note.outside.as_ref().map(|it| &it.name).or(person.map(|by| &by.author)).cloned();
-                let trace = Trace { run, time_ms: note.created_ms(document, run), name };
-                known.entry(Self::words(&note.text)).or_default().push(trace);
-            }
-        }
-        Self(known)
-    }
-
-    /// Those of a thread. An editor that knows no replies saves each as a thread, so they now also stand for theirs.
-    fn replies(&mut self, document: &Document, thread: RunId) -> Self {
-        let replies = Self::of(document, document.writes_of(&comments::attribute(thread, comments::REPLY)));
-        for (words, all) in &replies.0 {
-            self.0.entry(words.clone()).or_default().extend(all.iter().map(|it| Trace { run: thread, ..it.clone() }));
-        }
-        replies
-    }
-
-    /// Those of a file's replies that a thread lacks. In a deleted one nothing shows, so there each becomes a thread.
-    fn new_replies<'a>(&mut self, document: &Document, thread: RunId, replies: &'a [Comment]) -> Vec<&'a Comment> {
-        let mut own = self.replies(document, thread);
-        let known = if comments::is_deleted(document, thread) { self } else { &mut own };
-        replies.iter().filter(|reply| known.take(reply).is_none()).collect()
-    }
-
-    fn words(text: &str) -> String {
-        name_key(text)
-            .chars()
-            .filter(|&c| !c.is_whitespace() && !c.is_control() && c != char::REPLACEMENT_CHARACTER)
-            .collect()
-    }
-
-    /// The one that a comment of a file is, which no other can then be.
-    fn take(&mut self, Comment { author, text }: &Comment) -> Option<RunId> {
-        let alike = self.0.get_mut(&Self::words(text))?;
-        let is_it = |own: &Trace| {
-            author.time_ms.is_none_or(|time| time.abs_diff(own.time_ms) < MINUTE_MS)
-                && (author.name == NOBODY
-                    || own.name.as_ref().is_none_or(|name| name_key(name.trim()).starts_with(&*name_key(&author.name))))
-        };
-        Some(alike.remove(alike.iter().position(is_it)?).run)
-    }
 }

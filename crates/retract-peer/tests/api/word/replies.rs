@@ -207,3 +207,57 @@ fn a_redline_is_against_what_its_own_recipient_sent() {
     let warned = ada.post("exports", json!({"since": taken["version"], "to": "Acme", "dry_run": true})).ok();
     assert_eq!(column(&warned["warnings"], "kind"), json!(["unsent_base"]));
 }
+
+#[test]
+fn their_rewording_of_our_comment_is_their_answer() {
+    let cluster = Cluster::start(1);
+    let (ada, _) = Desk::open(&cluster, &contract(), None);
+    let ours = "We cannot go above 45.";
+    ada.post("comments", json!({"find": "30 days", "text": ours, "shared": true})).status(201);
+    let theirs = ada.export(json!({"to": "Acme"})).replace("word/comments.xml", "above 45", "above 90");
+    let taken = ada.receive(&theirs, json!({})).status(201);
+    assert_eq!(column(&taken["warnings"], "kind"), json!(["not_applied"]));
+    // Neither a second answer with that wording nor our next file brings it again.
+    ada.receive(&theirs.replace(MAIN, "one year", "two years"), json!({"base": "sent"})).status(201);
+    let next = ada.export(json!({"to": "Acme"}));
+    assert_eq!(ada.receive(&next, json!({})).status(201)["comments"], 0);
+    let threads = ada.get("/comments")["comments"].take();
+    assert_eq!((column(&threads, "text"), column(&threads[0]["replies"], "outside")), (json!([ours]), json!(["Acme"])));
+    assert_eq!(next.text("word/comments.xml").matches(r#"w:author="Ada""#).count(), 1);
+}
+
+#[test]
+fn an_offer_that_our_take_back_brings_again_goes_out_in_our_name() {
+    let cluster = Cluster::start(1);
+    let file = |old: &str, new: &str| {
+        File::new(&p(&[run("Pay in "), del("Kim", old), ins("Kim", new), run(" days.")].concat()))
+    };
+    let (ada, _) = Desk::open(&cluster, &file("30", "60"), Some("Acme"));
+    ada.export(json!({"to": "Acme"}));
+    let taken = ada.receive(&file("60", "90"), json!({"base": "sent"})).status(201);
+    ada.revert(&string(&taken["runs"][0]["run"]));
+    let main = ada.export(json!({"to": "Acme", "since": "received"})).text(MAIN);
+    let inserted = main.split_once(">60<").unwrap().0.rsplit_once("<w:ins ").unwrap().1;
+    assert!(inserted.contains(r#"w:author="Ada""#), "{main}");
+}
+
+#[test]
+fn a_comparison_names_whoever_kept_a_passage_and_whoever_undid_that() {
+    let cluster = Cluster::start(1);
+    let ada = Desk { client: cluster.person(0, "Ada"), doc: cluster.document("Pay on the invoice date.\n") };
+    let [ben, cy] = ["Ben", "Cy"].map(|name| ada.of(cluster.person(0, name)));
+    let run = ada.replace("the invoice date", "receipt of a correct invoice");
+    ben.replace("correct", "valid");
+    let revert = ada.post("reverts", json!({"run": run})).ok();
+    let names = |since: &Value| {
+        let hunks = ada.get(&format!("/changes?since={}", string(since)))["hunks"].take();
+        let mut all = Vec::from_iter(list(&hunks).iter().map(|it| column(&it["by"], "author")));
+        all.dedup();
+        all
+    };
+    let place = format!("places/{}/settle", string(&revert["spots"][0]["ids"][0]));
+    let kept = cy.post(&place, json!({"action": "keep", "whole_spot": true})).ok();
+    assert_eq!(names(&revert["version"]), [json!(["Cy"])]);
+    assert!(ben.post(&format!("reverts/{}/undo", string(&kept["revert"])), json!({})).code < 300);
+    assert_eq!(names(&kept["version"]), [json!(["Ben"])]);
+}
