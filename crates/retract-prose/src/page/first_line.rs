@@ -17,7 +17,7 @@ fn replaced_words(old: &str, new: &str) -> Option<usize> {
 }
 
 /// Whether two lines share half of the words of the shorter.
-fn are_alike(a: &str, b: &str) -> bool {
+pub(super) fn are_alike(a: &str, b: &str) -> bool {
     let [a, b] = [a, b].map(|it| rustc_hash::FxHashSet::from_iter(words(it)));
     let shared = a.intersection(&b).count();
     shared > 0 && 2 * shared >= a.len().min(b.len())

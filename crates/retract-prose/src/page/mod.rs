@@ -311,7 +311,8 @@ impl Page {
                 true => spelling.with_lead(spelt.span.bytes.start, written.trim()),
                 false => crate::clause::whole_clause(body, clauses, spelt, &written).map_err(own)?,
             };
-            crate::clause::replace_clause(body, clauses, spelt, &whole, spelling.spelt(&read)).map_err(own)?;
+            let numbered = self.with_known_numbers(&clause.span, &whole);
+            crate::clause::replace_clause(body, clauses, spelt, &numbered, spelling.spelt(&read)).map_err(own)?;
             Ok::<_, RewriteError>(match has_heading {
                 true => {
                     let old = &self.text[clause.span.bytes.clone()];

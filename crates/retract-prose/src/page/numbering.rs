@@ -6,7 +6,9 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::first_line::are_alike;
 use super::signs::without_signs;
+use super::spelling::{disguised, undisguised};
 use super::{Note, OBJECT, Page};
 use crate::Span;
 use crate::compare::origins;
@@ -125,6 +127,31 @@ impl Page {
             }
         };
         self.text[span.bytes.clone()].split('\n').map(line).collect()
+    }
+
+    /// A clause's new text, spelt as Markdown, in which the lines below the first have their automatic numbers. It is left as it is
+    /// unless it was written without those, and has every numbered line, changed or not.
+    pub(super) fn with_known_numbers(&self, span: &Span, spelt: &str) -> String {
+        let new = undisguised(spelt);
+        let (old, written) = (self.old_lines(span, new.contains(OBJECT)), Vec::from_iter(new.split('\n')));
+        let words = Vec::from_iter(old.iter().map(|it| &it.words[..]));
+        let known = origins(&words, &written).into_iter().zip(&written).map(|(index, line)| {
+            let (index, own) = index.filter(|&it| it > 0).map(|it| (it, &old[it]))?;
+            let number = own.number?;
+            let has_number = line.starts_with(&format!("{number} ")) && !own.words.starts_with(&format!("{number} "));
+            let is_its = *line == own.words || !has_number && are_alike(line, &own.words);
+            is_its.then_some((index, number))
+        });
+        let known = Vec::from_iter(known);
+        let found = FxHashSet::from_iter(known.iter().flatten().map(|it| it.0));
+        if found.len() < old.iter().skip(1).filter(|it| it.number.is_some()).count() {
+            return spelt.to_owned();
+        }
+        let numbered = |(line, known): (&str, Option<(usize, &str)>)| match known {
+            Some((_, number)) => format!("{} {line}", disguised(number)),
+            None => line.to_owned(),
+        };
+        Vec::from_iter(spelt.split("\n\n").zip(known).map(numbered)).join("\n\n")
     }
 
     /// A stretch's new lines without the numbers that its lines have now, and those numbers. The error is any other number.

@@ -210,7 +210,7 @@ fn a_redline_is_against_what_its_own_recipient_sent() {
 
 #[test]
 fn their_rewording_of_our_comment_is_their_answer() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let (ada, _) = Desk::open(&cluster, &contract(), None);
     let ours = "We cannot go above 45.";
     ada.post("comments", json!({"find": "30 days", "text": ours, "shared": true})).status(201);
@@ -228,7 +228,7 @@ fn their_rewording_of_our_comment_is_their_answer() {
 
 #[test]
 fn an_offer_that_our_take_back_brings_again_goes_out_in_our_name() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let file = |old: &str, new: &str| {
         File::new(&p(&[run("Pay in "), del("Kim", old), ins("Kim", new), run(" days.")].concat()))
     };
@@ -243,7 +243,7 @@ fn an_offer_that_our_take_back_brings_again_goes_out_in_our_name() {
 
 #[test]
 fn a_comparison_names_whoever_kept_a_passage_and_whoever_undid_that() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let ada = Desk { client: cluster.person(0, "Ada"), doc: cluster.document("Pay on the invoice date.\n") };
     let [ben, cy] = ["Ben", "Cy"].map(|name| ada.of(cluster.person(0, name)));
     let run = ada.replace("the invoice date", "receipt of a correct invoice");

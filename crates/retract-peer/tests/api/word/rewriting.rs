@@ -52,7 +52,7 @@ impl Desk {
 
 #[test]
 fn a_clause_that_is_sent_back_with_one_other_word_changes_only_in_that() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let (ada, _) = Desk::open(&cluster, &awkward(), None);
     let (before, names) = (ada.markdown(), column(&ada.get("/outline")["clauses"], "name"));
     let words =
@@ -77,7 +77,7 @@ fn a_clause_that_is_sent_back_with_one_other_word_changes_only_in_that() {
 
 #[test]
 fn values_like_numbers_and_longer_titles_are_taken_as_they_are_written() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let (ada, _) = Desk::open(&cluster, &awkward(), None);
     let before = ada.markdown();
     for (clause, old, new) in [
@@ -97,7 +97,7 @@ fn values_like_numbers_and_longer_titles_are_taken_as_they_are_written() {
 
 #[test]
 fn sentences_that_change_places_keep_what_no_view_shows() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let (goods, price) =
         ("The Supplier delivers the goods.", "The price is 500 (we would take 300) euros, net of tax.");
     let hidden = styled("<w:vanish/>", " (we would take 300)");
@@ -114,15 +114,16 @@ fn sentences_that_change_places_keep_what_no_view_shows() {
         assert!(ada.numbered().contains(&format!("\n{price} {goods}\n")));
         assert_eq!(hidden(), (true, json!(20)));
         // A part of a sentence is not moved, so it must not be typed anew.
-        let turned = "Net of tax and of all duties and of every levy, the price is 500 euros.\n(we would take 300)";
-        ada.rewrite("1", view, |text| text.replace(&format!("{price} {goods}"), &format!("{goods} {turned}")));
-        assert!(hidden().0 || hidden().1 == 19);
+        let turned = "In euros, net of tax, and (we would take 300) 500 is the price.";
+        let turned = format!("{goods} It is so. {turned}");
+        let (reply, _) = ada.rewrite("1", view, |text| text.replace(&format!("{price} {goods}"), &turned));
+        reply.refused(409, "read_only");
     }
 }
 
 #[test]
 fn a_colleagues_edit_follows_its_sentence_into_any_order() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let all = ["The fee is fixed for the term.", "Goods go to the warehouse.", "Buyer pays within 30 days of receipt."];
     let text = |order: [usize; 3]| format!("1. Duties. {}\n\n2. Law. English.\n", order.map(|it| all[it]).join(" "));
     for order in [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
