@@ -8,7 +8,7 @@ use retract_api::{
     Align, Cell, Code, Edit, Embedded, Extent, Format, Paragraph, Paragraphs, Part, Quote, ReadParagraphs, Rewrite,
     View,
 };
-use retract_prose::{Mark, Note, Page, Span, Table};
+use retract_prose::{Clause, Mark, Note, Page, Span, Table};
 use retract_text::{Unit, Version};
 use retract_word::{Layout, NoSuchRow};
 
@@ -119,7 +119,12 @@ impl Source {
             let Edit::Rewrite(Rewrite { clause, text, .. }) = edit else { continue };
             let chars = match clause.as_ref().map(|name| find_clause(&page.text, &outline, name, Unit::Scalar)) {
                 None => 0..u32::MAX,
-                Some(Ok(clause)) => clause.span.chars.start as u32..clause.span.chars.end as u32,
+                Some(Ok(Clause { span: Span { bytes, chars }, .. })) => {
+                    let first = page.text[bytes.clone()].chars().take_while(|&c| c != '\n').count();
+                    let first = chars.start as u32..(chars.start + first) as u32;
+                    keep_heading_above(text, || layout.view(retract_word::View::Markdown, first));
+                    chars.start as u32..chars.end as u32
+                }
                 Some(Err(_)) => continue,
             };
             let own = layout.without_view(chars, text).map_err(refusal)?;
@@ -137,6 +142,19 @@ impl Source {
             None => return Ok(None),
         };
         Ok(self.open()?.map(|(map, state)| Layout::new(&map, &state).view(view, chars.start as u32..chars.end as u32)))
+    }
+}
+
+/// A text that begins with a lower heading than its clause's `own` is the body. Once its marks are gone, that could be a new title.
+fn keep_heading_above(text: &mut String, own: impl FnOnce() -> String) {
+    fn heading(text: &str) -> Option<(usize, &str)> {
+        let (marks, title) = text.trim_start().lines().next()?.split_once(' ')?;
+        marks.bytes().all(|it| it == b'#').then_some((marks.len(), title.trim()))
+    }
+    let Some((level, title)) = heading(text) else { return };
+    let own = own();
+    if heading(&own).is_some_and(|own| own.0 < level && own.1 != title) {
+        *text = format!("{own}\n{text}");
     }
 }
 

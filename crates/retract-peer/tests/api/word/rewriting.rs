@@ -96,6 +96,15 @@ fn values_like_numbers_and_longer_titles_are_taken_as_they_are_written() {
 }
 
 #[test]
+fn a_lower_heading_is_no_new_title() {
+    let cluster = Cluster::start(3);
+    let (ada, _) = Desk::open(&cluster, &awkward(), None);
+    let before = ada.numbered();
+    ada.rewrite("Law", VIEWS[2], |text| text.replace("# Law", "## General")).0.ok();
+    assert_eq!(ada.numbered(), before.replace("Law\n", "Law\nGeneral\n"));
+}
+
+#[test]
 fn sentences_that_change_places_keep_what_no_view_shows() {
     let cluster = Cluster::start(3);
     let (goods, price) =
