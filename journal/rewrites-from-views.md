@@ -28,6 +28,7 @@ Parts of a sentence are not moved. Where that would expose hidden words, the rew
 ## The property
 
 For every clause and the whole text, in each view: the text as it was read, and with one other word, once in the first line and once anywhere.
-On 16 Word files and three Markdown contracts, the first form of the fix was right in 8,058 of 8,068 rewrites. Three more seeds gave two more kinds.
-They were a first word behind a page break, stars inside a word, a bold title with a small letter, and a refused word in a short line. All are mended.
+On real Word and Markdown contracts, the first form of the fix was right in 8,058 of 8,068 rewrites. Three more seeds gave two more kinds.
+The four were a first word behind a page break, stars inside a word, a bold title with a small letter, and a refused word in a short line. All are mended,
+and the tests have each on files of their own. The whole sweep was not run again after that.
 One difference is meant: if "Paragraph" before a cross-reference becomes a word that cites nothing, the number becomes typed words. The text reads as it was sent.
