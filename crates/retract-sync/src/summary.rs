@@ -271,8 +271,13 @@ impl Summary {
         self.learnt().iter().rfind(|(at_ms, _)| *at_ms <= as_of_ms).map_or(0, |(_, changed_ms)| *changed_ms)
     }
 
+    /// The document's place in pages of which the first was read then. No later change or arrival raises it.
+    pub fn rank_as_of(&self, as_of_ms: u64) -> u64 {
+        self.changed_as_of(as_of_ms.min(self.known_as_of(as_of_ms)))
+    }
+
     /// What `changed_ms` was without the runs and reverts that are dated after this time.
-    pub fn changed_as_of(&self, as_of_ms: u64) -> u64 {
+    pub(crate) fn changed_as_of(&self, as_of_ms: u64) -> u64 {
         if self.changed_ms <= as_of_ms {
             return self.changed_ms;
         }

@@ -8,7 +8,8 @@ use retract_prose::title_key;
 use retract_sync::{DocId, Summary};
 use serde::{Deserialize, Serialize};
 
-use super::held::{Scope, Shown, Topic};
+use super::confirming::Confirmed;
+use super::held::{Scope, Topic};
 use super::{Cursor, Inquiry, Place, Proposed, parse_matter};
 use crate::extract::{Caller, page_size, wait_ms};
 use crate::failure::{Failure, Result};
@@ -50,25 +51,25 @@ pub async fn list(
     let mut may_ask_again = patience > 0;
     loop {
         // Copies date their changes by the cluster's time, whatever a server's own clock says.
-        let Cursor { as_of_ms, before } = match query.cursor.as_deref() {
-            None => Cursor { as_of_ms: api.core.with(|node, now| node.cluster_ms(now)), before: None },
+        let cursor @ Cursor { as_of_ms, before, .. } = match query.cursor.as_deref() {
+            None => Cursor::first(api.core.with(|node, now| node.cluster_ms(now))),
             cursor => Cursor::parse(api, cursor)?,
         };
         let mut inquiry = Inquiry::new(api, caller, headers, Scope { matter, as_of_ms, topic: topic.clone() });
         let Proposed { places, has_more, .. } = inquiry.propose(before, limit).await?;
         // What changes once the first page is begun may not be proposed, so no entry may lead the caller past that time.
         let covered_ms = as_of_ms.saturating_sub(1).max(since_ms);
-        let entry = |((_, doc, _), shown): (Place, Shown)| DocSummary {
+        let entry = |((_, doc, _), Confirmed { shown, spread_ms, .. }): (Place, Confirmed)| DocSummary {
             id: doc.to_string(),
             title: shown.title,
             restricted: shown.is_restricted,
             updated_ms: shown.changed_ms,
-            active_ms: Some(shown.active_ms.min(covered_ms)),
+            active_ms: Some(spread_ms.min(covered_ms)),
         };
-        let mut shown = inquiry.confirm_documents(&places, before).await;
-        shown.retain(|(_, it)| it.active_ms > since_ms);
+        let mut shown = inquiry.confirm_documents(&places, &cursor).await;
+        shown.retain(|(_, it)| it.shown.active_ms > since_ms);
         // News that came during the call would be listed twice. One more round covers it.
-        let is_all_later = !shown.is_empty() && shown.iter().all(|(_, it)| it.active_ms > covered_ms);
+        let is_all_later = !shown.is_empty() && shown.iter().all(|(_, it)| it.shown.active_ms > covered_ms);
         if is_all_later && std::mem::take(&mut may_ask_again) {
             continue;
         }
@@ -76,7 +77,7 @@ pub async fn list(
         let left = deadline.saturating_sub(api.core.clock().elapsed());
         if !docs.is_empty() || has_more || left.is_zero() {
             let (next, (unreachable, whole)) =
-                (Cursor { as_of_ms, before: places.last().copied() }.next(has_more), inquiry.end());
+                (Cursor { before: places.last().copied(), ..cursor }.next(has_more, &inquiry), inquiry.end());
             return Ok(DocList { docs, next, unreachable, whole });
         }
         api.core.clock().sleep(PAUSE.min(left)).await;

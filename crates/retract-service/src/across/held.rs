@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retract_sync::{DocId, MatterId, Node, Standing, Time};
+use retract_sync::{DocId, MatterId, Need, Node, PeerId, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Place, indexing, queue};
+use crate::after::parse_after;
 use crate::extract::{Body, Caller, Reply};
 use crate::failure::Result;
 use crate::{Api, Forwarded, no_such_route};
@@ -16,6 +17,8 @@ pub const PATH: &str = "/v1/held";
 /// For how long a server loads the documents of which it does not know what waits, before it answers without those.
 const LOADING: Duration = Duration::from_secs(1);
 const LOADING_PAUSE: Duration = Duration::from_millis(50);
+/// For how long a copy waits for the changes of another that differs.
+pub(super) const MERGING_MS: u64 = 1_000;
 /// So many documents are checked in one turn of the event loop.
 const AT_ONCE: usize = 500;
 
@@ -47,6 +50,8 @@ pub enum Subject {
     Places { before: Option<Place>, limit: usize },
     /// What its copies have there.
     Copies(Vec<Place>),
+    /// The same for one document, if its copy has all of these versions or soon gets them.
+    Merged { places: Vec<Place>, after: String },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -63,6 +68,13 @@ pub struct Copy {
     pub doc: DocId,
     pub standing: Standing,
     pub operations: u64,
+    /// Empty if it is closed.
+    pub version: String,
+    /// It shuts the caller out.
+    pub is_closed: bool,
+    /// Who has answered.
+    #[serde(skip)]
+    pub server: Option<PeerId>,
     /// `None` if it shuts the caller out, or is out of scope.
     pub shown: Option<Shown>,
 }
@@ -102,16 +114,22 @@ pub(super) async fn answer(api: &Api, caller: &Caller, Question { scope, subject
         filing.is_some_and(|it| !it.is_trashed && it.is_in(scope.matter)) && caller.may_read(node, doc)
     };
     let mut answer = Answer { is_partial: api.core.peek(Node::has_any_loss), ..Answer::default() };
+    let copies = |places: Vec<Place>| {
+        let mut runs = BTreeMap::<DocId, Vec<u64>>::new();
+        places.into_iter().for_each(|(_, doc, run)| runs.entry(doc).or_default().push(run));
+        let copy = |node: &mut Node, now, (doc, runs): (DocId, Vec<u64>)| {
+            copy_of(node, now, (doc, &runs), (shows(node, doc), !caller.may_read(node, doc)), scope.as_of_ms)
+        };
+        api.core.with(|node, now| runs.into_iter().filter_map(|it| copy(node, now, it)).collect())
+    };
     let (before, limit) = match subject {
         Subject::Places { before, limit } => (before, limit),
-        Subject::Copies(places) => {
-            let mut runs = BTreeMap::<DocId, Vec<u64>>::new();
-            places.into_iter().for_each(|(_, doc, run)| runs.entry(doc).or_default().push(run));
-            let copy = |node: &mut Node, now, (doc, runs): (DocId, Vec<u64>)| {
-                copy_of(node, now, (doc, &runs), shows(node, doc), scope.as_of_ms)
-            };
-            answer.copies = api.core.with(|node, now| runs.into_iter().filter_map(|it| copy(node, now, it)).collect());
-            return Ok(answer);
+        Subject::Copies(places) => return Ok(Answer { copies: copies(places), ..answer }),
+        Subject::Merged { places, after } => {
+            let Some(&(_, doc, _)) = places.first() else { return Ok(answer) };
+            let need = Need::Version { doc, version: parse_after(&after)? };
+            api.core.request_as(&caller.0, need, MERGING_MS, true).await??;
+            return Ok(Answer { copies: copies(places), ..answer });
         }
     };
     let (docs, is_all) = match &scope.topic {
@@ -127,7 +145,7 @@ pub(super) async fn answer(api: &Api, caller: &Caller, Question { scope, subject
                     _ if !shows(node, doc) => continue,
                     Topic::Waiting(wanted) => wanted.places(doc, node.waiting(now, doc)),
                     Topic::Active(wanted) if !node.summary(doc).is_some_and(|it| wanted.takes(doc, it)) => continue,
-                    _ => Vec::from_iter(node.summary(doc).map(|it| (it.changed_as_of(scope.as_of_ms), doc, 0))),
+                    _ => Vec::from_iter(node.summary(doc).map(|it| (it.rank_as_of(scope.as_of_ms), doc, 0))),
                 };
                 if let Some(homes) = node.homes_mark(doc).filter(|_| !places.is_empty()) {
                     *answer.counts.entry(homes).or_default() += places.len() as u64;
@@ -165,7 +183,13 @@ async fn with_waiting_runs(api: &Api) -> (Vec<DocId>, bool) {
     }
 }
 
-fn copy_of(node: &mut Node, now: Time, (doc, runs): (DocId, &[u64]), is_shown: bool, as_of_ms: u64) -> Option<Copy> {
+fn copy_of(
+    node: &mut Node,
+    now: Time,
+    (doc, runs): (DocId, &[u64]),
+    (is_shown, is_closed): (bool, bool),
+    as_of_ms: u64,
+) -> Option<Copy> {
     let waiting = node.waiting(now, doc);
     let operations = waiting.map_or(0, |it| it.operations);
     let asked = waiting.iter().flat_map(|it| &it.runs).filter(|it| is_shown && runs.contains(&it.run.0));
@@ -173,12 +197,13 @@ fn copy_of(node: &mut Node, now: Time, (doc, runs): (DocId, &[u64]), is_shown: b
     let shown = is_shown.then(|| Shown {
         title: summary.title.clone(),
         changed_ms: summary.changed_ms,
-        rank_ms: summary.changed_as_of(as_of_ms),
+        rank_ms: summary.rank_as_of(as_of_ms),
         active_ms: node.active_ms(doc).unwrap_or_default(),
         is_restricted: summary.is_restricted(),
         runs,
     });
     // A laptop hears of changes only while it is linked.
     let standing = if node.profile().owner.is_some() { Standing::Stray } else { node.standing_of(doc) };
-    Some(Copy { doc, standing, operations, shown })
+    let version = if is_closed { String::new() } else { summary.version.to_string() };
+    Some(Copy { doc, standing, operations, version, is_closed, server: None, shown })
 }

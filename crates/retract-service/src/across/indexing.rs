@@ -323,12 +323,16 @@ fn put(index: &dyn Index, (doc, known, taken): (DocId, Option<Marks>, Option<(u6
         index.remove(doc);
         return Put::Removed;
     };
-    let marks = Marks { version, text: FxBuildHasher.hash_one(source.text()) };
     let read = || retract_sync::contain(|| source.page()).map_err(Failure::from).flatten();
-    let words = match known.is_none_or(|known| known.text != marks.text).then(read) {
+    // The text of a Word document says neither what a reference shows, nor a clause's number.
+    let plain = matches!(source, Source::Text(_)).then(|| FxBuildHasher.hash_one(source.text()));
+    let is_new = |text: u64| known.is_none_or(|known| known.text != text);
+    let words = match plain.is_none_or(is_new).then(read) {
         Some(Err(busy)) if busy.code() == Code::RateLimited => return Put::Later,
         page => page.map(|page| page.unwrap_or_else(|_| source.text().into()).words()),
     };
+    let marks = Marks { version, text: plain.unwrap_or_else(|| FxBuildHasher.hash_one(&words)) };
+    let words = words.filter(|_| is_new(marks.text));
     index.put(doc, marks, words);
     Put::Marked(marks)
 }

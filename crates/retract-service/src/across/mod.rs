@@ -1,10 +1,11 @@
 //! Questions about what is in all documents: the review queue, search, and lists by activity.
 //!
 //! Each takes two rounds. First every server [proposes](held) places in the answer, from what it keeps about its own copies.
-//! Any copy may be old, so then the best one says what stands there, and whether the caller may see it. A survey runs beside
+//! Any copy may be old, so then [the best one](confirming) says what stands there, and whether the caller may see it. A survey runs beside
 //! the first round, and says as for a list who is silent and whether that hides anything.
 
 pub mod active;
+mod confirming;
 pub mod held;
 pub mod indexing;
 pub mod queue;
@@ -18,9 +19,9 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use http::{HeaderMap, Request, header};
-use retract_sync::{DocId, Filter, MatterId, Node, PeerId, Query, Standing, Survey};
+use retract_sync::{DocId, Filter, MatterId, Node, PeerId, Query, Survey};
 
-use self::held::{Answer, Copy, Question, Scope, Shown, Subject};
+use self::held::{Answer, Question, Scope, Subject};
 use crate::access_log::Visit;
 use crate::cluster::{peer_names, survey};
 use crate::extract::{Caller, to_json};
@@ -38,22 +39,29 @@ struct Cursor {
     /// When its first page was read. Later changes move no document to another page.
     as_of_ms: u64,
     before: Option<Place>,
+    /// The servers that had no part in some earlier page, by [`Filter::bit_of`].
+    missed: u64,
 }
 
 impl Cursor {
+    fn first(as_of_ms: u64) -> Self {
+        Self { as_of_ms, before: None, missed: 0 }
+    }
+
     fn parse(api: &Api, cursor: Option<&str>) -> Result<Self> {
-        let Some(cursor) = cursor else { return Ok(Self { as_of_ms: api.core.now().unix_ms, before: None }) };
+        let Some(cursor) = cursor else { return Ok(Self::first(api.core.now().unix_ms)) };
         let parse = || {
-            let mut parts = cursor.splitn(4, '-');
+            let mut parts = cursor.splitn(5, '-');
             let as_of_ms = parts.next()?.parse().ok()?;
             let place = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            Some(Self { as_of_ms, before: Some(place) })
+            Some(Self { as_of_ms, before: Some(place), missed: parts.next().unwrap_or("0").parse().ok()? })
         };
         parse().ok_or_else(|| Failure::bad("`cursor` must be the `next` of an earlier page"))
     }
 
-    fn next(&self, goes_on: bool) -> Option<String> {
-        self.before.filter(|_| goes_on).map(|(time_ms, doc, run)| format!("{}-{time_ms}-{doc}-{run}", self.as_of_ms))
+    fn next(&self, goes_on: bool, inquiry: &Inquiry) -> Option<String> {
+        let (as_of_ms, missed) = (self.as_of_ms, self.missed | inquiry.missed());
+        self.before.filter(|_| goes_on).map(|(time_ms, doc, run)| format!("{as_of_ms}-{time_ms}-{doc}-{run}-{missed}"))
     }
 }
 
@@ -81,6 +89,8 @@ struct Inquiry<'a> {
     /// Those that have not, or only in part.
     failed: BTreeSet<PeerId>,
     survey: Survey,
+    /// Their copies of some document differ in what matters here, and none could get the others' changes.
+    at_odds: BTreeSet<PeerId>,
 }
 
 impl<'a> Inquiry<'a> {
@@ -89,7 +99,16 @@ impl<'a> Inquiry<'a> {
         let is_asked = |node: &Node| node.profile().owner.is_none() || node.servers_in_reach().is_empty();
         let servers =
             api.core.peek(|node| node.servers().into_iter().chain(is_asked(node).then(|| node.id())).collect());
-        Self { api, caller, headers, scope, servers, failed: BTreeSet::new(), survey: Survey::default() }
+        Self {
+            api,
+            caller,
+            headers,
+            scope,
+            servers,
+            failed: BTreeSet::new(),
+            survey: Survey::default(),
+            at_odds: BTreeSet::new(),
+        }
     }
 
     async fn ask(&self, server: PeerId, subject: Subject) -> (PeerId, Option<Answer>) {
@@ -102,7 +121,9 @@ impl<'a> Inquiry<'a> {
             let request = request.body(to_json(&question).into()).expect("the path is valid");
             relay::read_reply(relay::forward(api, &[server], request, Repeat::Safe).await.ok()??).await.ok()
         };
-        (server, api.core.within(ANSWERING, answer).await.flatten())
+        let mut answer = api.core.within(ANSWERING, answer).await.flatten();
+        answer.iter_mut().flat_map(|it| &mut it.copies).for_each(|copy| copy.server = Some(server));
+        (server, answer)
     }
 
     fn take(&mut self, mut answers: BTreeMap<PeerId, Option<Answer>>) -> Vec<Answer> {
@@ -144,44 +165,19 @@ impl<'a> Inquiry<'a> {
         Ok(Proposed { places: places.into_iter().rev().take(limit).collect(), has_more, total: counts.values().sum() })
     }
 
-    /// The best copy of each of these places' documents, unless that or any current one shuts the caller out.
-    async fn confirm(&mut self, places: &[Place]) -> BTreeMap<DocId, Copy> {
-        if places.is_empty() {
-            return BTreeMap::new();
-        }
-        let calls = self.servers.iter().map(|&it| self.ask(it, Subject::Copies(places.to_vec())));
-        let answers = FuturesUnordered::from_iter(calls).collect().await;
-        let mut copies = Vec::from_iter(self.take(answers).into_iter().flat_map(|answer| answer.copies));
-        let refuses = |copy: &&Copy| copy.shown.is_none() && copy.standing == Standing::Current;
-        let barred = BTreeSet::from_iter(copies.iter().filter(refuses).map(|copy| copy.doc));
-        // Of equal copies, the first to have had the last change comes last, and so is kept.
-        copies.sort_by_key(|it| {
-            (it.operations, it.standing, std::cmp::Reverse(it.shown.as_ref().map(|it| it.active_ms)))
-        });
-        let mut best = BTreeMap::from_iter(copies.into_iter().map(|copy| (copy.doc, copy)));
-        best.retain(|doc, _| !barred.contains(doc));
-        best
-    }
-
-    /// The same where each place is a document's. An old copy can propose one again that an earlier page has had.
-    async fn confirm_documents(&mut self, places: &[Place], before: Option<Place>) -> Vec<(Place, Shown)> {
-        let mut copies = self.confirm(places).await;
-        let entry = |&place @ (_, doc, _): &Place| {
-            let shown = copies.remove(&doc)?.shown?;
-            before.is_none_or(|before| (shown.rank_ms, doc, 0) < before).then_some((place, shown))
-        };
-        places.iter().filter_map(entry).collect()
-    }
-
     /// For each document that the reply has words of.
     fn log_shown(&self, action: &'static str, doc: DocId) {
         Visit { doc: Some(doc), ..Visit::new(action, self.headers) }.log(&self.api.core, 200, Some(&self.caller.0));
     }
 
+    fn missed(&self) -> u64 {
+        self.failed.iter().fold(0, |missed, server| missed | Filter::bit_of(*server))
+    }
+
     /// The reply's `unreachable` and `whole`.
     fn end(self) -> (Vec<String>, bool) {
         let is_whole = self.api.core.peek(|node| node.is_covered_without(&self.survey, &self.failed));
-        let all = BTreeSet::from_iter(self.survey.silent.iter().chain(&self.failed).copied());
-        (peer_names(self.api, &Vec::from_iter(all)), is_whole)
+        let all = BTreeSet::from_iter(self.survey.silent.iter().chain(&self.failed).chain(&self.at_odds).copied());
+        (peer_names(self.api, &Vec::from_iter(all)), is_whole && self.at_odds.is_empty())
     }
 }

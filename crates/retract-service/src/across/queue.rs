@@ -89,14 +89,15 @@ pub(crate) async fn read(
     task.iter().try_for_each(|task| check_name("task", task))?;
     let since = since.map(|since| since.parse().map_or(Time::Text(since), Time::Millis));
     let (since_ms, _) = parse_period(since.as_ref(), None)?;
-    let (limit, Cursor { as_of_ms, before }) = (page_size(limit)?, Cursor::parse(&api, cursor.as_deref())?);
+    let (limit, cursor) = (page_size(limit)?, Cursor::parse(&api, cursor.as_deref())?);
+    let Cursor { as_of_ms, before, .. } = cursor;
     let topic = Topic::Waiting(Wanted { author, kind, task, since_ms });
     let mut inquiry =
         Inquiry::new(&api, &caller, &headers, Scope { matter: parse_matter(matter.as_deref())?, as_of_ms, topic });
     let Proposed { places, has_more, total } = inquiry.propose(before, limit).await?;
     let mut copies = inquiry.confirm(&places).await;
     let entry = |&(_, doc, run): &Place| {
-        let (shown, name) = (copies.get_mut(&doc)?.shown.as_mut()?, RunId(run).to_string());
+        let (shown, name) = (&mut copies.get_mut(&doc)?.shown, RunId(run).to_string());
         let run = shown.runs.swap_remove(shown.runs.iter().position(|it| it.run == name)?);
         inquiry.log_shown("readQueue", doc);
         Some(QueuedRun { doc: doc.to_string(), title: shown.title.clone(), run })
@@ -104,6 +105,6 @@ pub(crate) async fn read(
     let runs = Vec::from_iter(places.iter().filter_map(entry));
     let total = if has_more || before.is_some() { total.max(runs.len() as u64) } else { runs.len() as u64 };
     let (next, (unreachable, whole)) =
-        (Cursor { as_of_ms, before: places.last().copied() }.next(has_more), inquiry.end());
+        (Cursor { before: places.last().copied(), ..cursor }.next(has_more, &inquiry), inquiry.end());
     Reply::ok(Queue { runs, next, total, unreachable, whole })
 }

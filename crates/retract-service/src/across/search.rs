@@ -7,7 +7,8 @@ use http::{HeaderMap, Request, header};
 use retract_api::{Code, Findings, FoundDoc, Matches, Read, Search, SearchAll};
 use retract_sync::DocId;
 
-use super::held::{Scope, Topic};
+use super::confirming::{Confirmed, joined};
+use super::held::{MERGING_MS, Scope, Topic};
 use super::{Cursor, Inquiry, Proposed, parse_matter};
 use crate::extract::{Caller, Params, Reply, check_name, page_size};
 use crate::failure::{Failure, Result};
@@ -47,13 +48,21 @@ pub(crate) async fn search(
             }
         }
         let Proposed { places, has_more, .. } = proposed;
-        let shown = inquiry.confirm_documents(&places, cursor.before).await;
+        let confirmed = inquiry.confirm_documents(&places, &cursor).await;
+        cursor.missed |= inquiry.missed();
         let (api, caller, headers, query) = (&api, &caller, &headers, &query);
-        let check = |(place, title): (super::Place, String)| async move {
-            (place, title, matches_in(api, caller, headers, place.1, query).await)
+        let check = |(place, Confirmed { shown, versions, .. }): (super::Place, Confirmed)| async move {
+            let look = |after| matches_in(api, caller, headers, place.1, query, after);
+            let found = match look(None).await {
+                // That home may lack the words which another has proposed.
+                Ok(Matches { total: 0, version, .. }) if versions.iter().any(|it| *it != version) => {
+                    look(Some(joined(&versions))).await
+                }
+                found => found,
+            };
+            (place, shown.title, found)
         };
-        let titled = Vec::from_iter(shown.into_iter().map(|(place, shown)| (place, shown.title)));
-        let mut checked = futures_util::stream::iter(titled).map(check).buffered(AT_ONCE);
+        let mut checked = futures_util::stream::iter(confirmed).map(check).buffered(AT_ONCE);
         (cursor.before, goes_on) = (places.last().copied(), has_more);
         while let Some((place @ (_, doc, _), title, found)) = checked.next().await {
             match found {
@@ -78,14 +87,22 @@ pub(crate) async fn search(
         }
     }
     inquiry.failed.extend(&unread);
-    let (unreachable, whole) = inquiry.end();
-    Reply::ok(Findings { docs, next: cursor.next(goes_on), unreachable, whole: whole && unread.is_empty() })
+    let (next, (unreachable, whole)) = (cursor.next(goes_on, &inquiry), inquiry.end());
+    Reply::ok(Findings { docs, next, unreachable, whole: whole && unread.is_empty() })
 }
 
 /// What the document's own search gives this caller.
-async fn matches_in(api: &Api, caller: &Caller, headers: &HeaderMap, doc: DocId, all: &SearchAll) -> Result<Matches> {
+async fn matches_in(
+    api: &Api,
+    caller: &Caller,
+    headers: &HeaderMap,
+    doc: DocId,
+    all: &SearchAll,
+    after: Option<String>,
+) -> Result<Matches> {
+    let wait_ms = after.is_some().then_some(MERGING_MS);
     let (search, read) =
-        (Search { q: all.q.clone(), limit: Some(MATCHES) }, Read { unit: all.unit, ..Read::default() });
+        (Search { q: all.q.clone(), limit: Some(MATCHES) }, Read { unit: all.unit, after, wait_ms, ..Read::default() });
     let query =
         [serde_urlencoded::to_string(&search), serde_urlencoded::to_string(&read)].map(|it| it.expect("it is flat"));
     let request = Request::get(format!("/v1/docs/{doc}/search?{}", query.join("&").trim_end_matches('&')));

@@ -1,6 +1,6 @@
 //! Questions about all documents, asked while a clock is wrong or a server has yet to hear of a wall.
 
-use retract_api::{DocList, Findings};
+use retract_api::{DocList, Findings, Queue};
 use retract_service::access::Kind;
 use serde_json::{Value, json};
 
@@ -85,5 +85,101 @@ fn the_queue_keeps_to_a_wall_after_a_cut_and_on_an_old_disk() {
         heal(sim, &[2]).await;
         restart(sim, 2, Some(old));
         assert_eq!([waiting(&case.eve, 2).await, waiting(ada, 2).await], [json!([0, 0]), json!([1, 1])]);
+    });
+}
+
+#[test]
+fn a_whole_list_has_saved_work_although_the_largest_copy_lacks_it() {
+    for is_typed_on in [false, true] {
+        play_on(4, usual(), async move |sim, ada| {
+            let mut docs = Vec::new();
+            while docs.len() < 6 {
+                let (doc, base) = create(ada, json!({"title": "Terms", "text": TERMS})).await;
+                pass(sim, 1).await;
+                docs.extend((!Vec::from_iter(sim.world().replicas(doc)).contains(&3)).then_some((doc, base)));
+            }
+            let trash = |trashed| post_in(docs[0].0, "/trash", json!({"trashed": trashed}));
+            ada.require::<Value>(0, &trash(true)).await.unwrap();
+            pass(sim, 5).await;
+            let lines = [(1, 0), (0, 1), (1, 2), (2, 1)];
+            sim.world().block(&lines, 1);
+            ada.require::<Value>(0, &trash(false)).await.unwrap();
+            for (doc, base) in &docs {
+                write_on(0, &Client::new(sim, "drafter", Kind::Agent), *doc, "30", "sixty").await;
+                if is_typed_on && *doc != docs[0].0 {
+                    let typed =
+                        json!({"base": base, "edits": vec![json!({"at": 0, "insert": "Now, "}); 20], "wait_ms": 0});
+                    ada.require::<Value>(1, &post_in(*doc, "/edits", typed)).await.unwrap();
+                }
+            }
+            for is_healed in [false, true] {
+                let queue: Queue = ada.require(3, &Request::get("/v1/review")).await.unwrap();
+                assert_eq!(queue.whole, is_healed || !is_typed_on);
+                assert!(
+                    if queue.whole { queue.runs.len() == docs.len() } else { !queue.unreachable.is_empty() },
+                    "{queue:?}"
+                );
+                for peer in [1, 3] {
+                    let found: Findings = ada.require(peer, &Request::get("/v1/search?q=sixty")).await.unwrap();
+                    assert!(if found.whole { found.docs.len() == docs.len() } else { !is_healed }, "{found:?}");
+                }
+                sim.world().block(&lines, -i32::from(!is_healed));
+                pass(sim, 20).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn pages_skip_no_document_for_a_comment_or_for_an_edit_that_arrives_between_them() {
+    for is_late in [false, true] {
+        play(async move |sim, ada| {
+            let mut docs = Vec::new();
+            for _ in 0..6 {
+                docs.push(create(ada, json!({"title": "Terms", "text": TERMS})).await.0);
+                pass(sim, 12).await;
+            }
+            let comment = post_in(docs[0], "/comments", json!({"find": "days", "text": "Why?"}));
+            ada.require::<Value>(0, &comment).await.unwrap();
+            part(sim, &[2]).await;
+            if is_late {
+                write_on(2, ada, docs[0], "30", "60").await;
+                pass(sim, 1).await;
+            }
+            let mut pages = Vec::new();
+            for path in ["/v1/search?q=days", "/v1/docs?active_since=0"] {
+                pages.push((path, ada.require::<Value>(0, &Request::get(&format!("{path}&limit=2"))).await.unwrap()));
+            }
+            if !is_late {
+                write_on(0, ada, docs[0], "30", "60").await;
+            }
+            heal(sim, &[2]).await;
+            for (path, first) in pages {
+                let next = Request::get(&format!("{path}&cursor={}", first["next"].as_str().unwrap()));
+                let both = [first, ada.require::<Value>(0, &next).await.unwrap()];
+                let found = both.iter().flat_map(|page| page["docs"].as_array().unwrap()).map(|it| it["id"].as_str());
+                let latest_first = docs.iter().rev().map(ToString::to_string);
+                assert_eq!(Vec::from_iter(found.flatten()), Vec::from_iter(latest_first), "{path} {is_late}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_follower_of_activity_hears_of_an_edit_from_a_cut_once_it_is_saved() {
+    play(async |sim, ada| {
+        let made = async || create(ada, json!({"title": "Terms", "text": TERMS})).await.0;
+        let (quiet, busy) = (made().await, made().await);
+        let news = async |since_ms: u64| {
+            ada.require::<DocList>(0, &Request::get(&format!("/v1/docs?active_since={since_ms}"))).await.unwrap().docs
+        };
+        part(sim, &[2]).await;
+        write_on(2, ada, quiet, "30", "60").await;
+        pass(sim, 1).await;
+        write_on(0, ada, busy, "30", "45").await;
+        pass(sim, 1).await;
+        let since_ms = news(0).await.iter().filter_map(|it| it.active_ms).max().unwrap();
+        heal(sim, &[2]).await;
+        assert_eq!(Vec::from_iter(news(since_ms).await.into_iter().map(|it| it.id)), [quiet.to_string()]);
     });
 }
