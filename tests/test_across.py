@@ -100,6 +100,7 @@ async def test_an_agent_makes_a_document_once_from_text_or_a_template(cluster: C
             call = {"title": "New lease", **source}
             made: Any = [(await agent.client.call_tool("create_document", call)).structured_content for _ in range(2)]
             assert made[0]["doc"] == made[1]["doc"]
+            assert [bool(each.get("repeated")) for each in made] == [False, True]
             assert client.document(made[0]["doc"]).read().text == TERMS
         assert client.copy(agent.doc).read().text == TERMS
 

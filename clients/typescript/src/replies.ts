@@ -607,6 +607,10 @@ export interface DocCreated {
    */
   chars?: number;
   id: string;
+  /**
+   * An earlier request with its key made the document.
+   */
+  repeated?: boolean;
   replicas: Replica[];
   /**
    * One for each author of a Word file's tracked changes.

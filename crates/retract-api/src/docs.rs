@@ -63,6 +63,9 @@ pub struct DocCreated {
     pub chars: usize,
     pub version: String,
     pub saved: bool,
+    /// An earlier request with its key made the document.
+    #[serde(default)]
+    pub repeated: bool,
     pub replicas: Vec<Replica>,
     /// One for each author of a Word file's tracked changes.
     #[serde(default)]

@@ -1,7 +1,7 @@
 //! The access log: who was shown what on this peer, who was refused, and who changed rights. No line holds a document's text.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use http::HeaderMap;
 use retract_api::headers;
@@ -16,6 +16,9 @@ use crate::extract::to_json;
 const REPEAT_MS: u64 = 60_000;
 /// With more different calls than this in that time, some get a second line.
 const MOST_REMEMBERED: usize = 100_000;
+
+/// The status of a call whose caller did not wait for it, as nginx has it.
+const HUNG_UP: u16 = 499;
 
 /// One call, or one document that a call has shown words of.
 #[derive(Clone)]
@@ -38,9 +41,43 @@ impl Visit {
 
     /// `claims` are those of the token that was shown, if it is one of this cluster's.
     pub fn log(&self, core: &Core, status: u16, claims: Option<&Claims>) {
-        let bearer = claims.map(|it| (&it.author[..], it.works_for.as_deref(), &it.id[..]));
-        core.peek(|node| core.access_log().note(core, node, self, status, bearer));
+        core.access_log().note(core, &core.peek(|node| self.filed(node)), status, claims.map(bearer));
     }
+
+    /// With its document's matter.
+    pub fn filed(&self, node: &Node) -> Self {
+        let filed = || self.doc.and_then(|doc| node.summary(doc)?.filing.matters.first().copied());
+        Self { matter: self.matter.or_else(filed), ..self.clone() }
+    }
+}
+
+/// A write that is under way. Its task is dropped if the caller hangs up, and it may have taken effect by then.
+pub struct Unanswered<'a> {
+    core: &'a Core,
+    call: Option<(Visit, Arc<Claims>)>,
+}
+
+impl<'a> Unanswered<'a> {
+    pub fn new(core: &'a Core, visit: &Visit, claims: &Arc<Claims>) -> Self {
+        Self { core, call: Some((core.peek(|node| visit.filed(node)), claims.clone())) }
+    }
+
+    pub fn answered(mut self) {
+        self.call = None;
+    }
+}
+
+impl Drop for Unanswered<'_> {
+    /// Whoever drops it may hold the node.
+    fn drop(&mut self) {
+        if let Some((visit, claims)) = self.call.take().filter(|_| !std::thread::panicking()) {
+            self.core.access_log().note(self.core, &visit, HUNG_UP, Some(bearer(&claims)));
+        }
+    }
+}
+
+fn bearer(claims: &Claims) -> (&str, Option<&str>, &str) {
+    (&claims.author, claims.works_for.as_deref(), &claims.id)
 }
 
 #[derive(Serialize)]
@@ -63,15 +100,7 @@ pub struct AccessLog(Mutex<(HashMap<[u8; 16], u64>, u64)>);
 
 impl AccessLog {
     /// `bearer` is the author, whom they work for, and the token's ID.
-    pub fn note(
-        &self,
-        core: &Core,
-        node: &Node,
-        visit: &Visit,
-        status: u16,
-        bearer: Option<(&str, Option<&str>, &str)>,
-    ) {
-        let filed = || visit.doc.and_then(|doc| node.summary(doc)?.filing.matters.first().copied());
+    pub fn note(&self, core: &Core, visit: &Visit, status: u16, bearer: Option<(&str, Option<&str>, &str)>) {
         let mut line = Line {
             time_ms: 0,
             action: visit.action,
@@ -81,11 +110,11 @@ impl AccessLog {
             token_id: bearer.map(|(.., id)| id),
             // A stranger could otherwise fill the disk, by naming another each time.
             doc: bearer.and(visit.doc).map(|doc| doc.to_string()),
-            matter: bearer.and(visit.matter.or_else(filed)),
+            matter: bearer.and(visit.matter),
             address: visit.address.as_deref(),
         };
         let now = core.now();
-        if (visit.changes_rights && status < 400) || self.is_due(&to_json(&line), now.steady_ms) {
+        if (visit.changes_rights && !(400..HUNG_UP).contains(&status)) || self.is_due(&to_json(&line), now.steady_ms) {
             line.time_ms = now.unix_ms;
             core.host().log_access(now.unix_ms, to_json(&line));
         }

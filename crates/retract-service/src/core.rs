@@ -210,7 +210,7 @@ impl Core {
                 Action::Fetched { doc, owner, credential } => {
                     let visit = Visit { doc: Some(doc), ..Visit::new("pin", &Default::default()) };
                     let token_id = credential.split_once(':').map_or(&credential[..], |(_, id)| id);
-                    self.access_log().note(self, node, &visit, 200, Some((&owner, None, token_id)));
+                    self.access_log().note(self, &visit.filed(node), 200, Some((&owner, None, token_id)));
                 }
                 Action::Revoked => {
                     self.gate().follow(node);

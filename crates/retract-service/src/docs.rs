@@ -4,17 +4,20 @@ mod cursor;
 
 use std::sync::Arc;
 
-use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
+use retract_api::{
+    Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, FileWarning, ListDocs, ReadDoc, Receipt, Rename, Run, limits,
+};
 use retract_sync::{
     DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
     SURVEY_PAGE, Scope, Survey, attribute,
 };
-use retract_text::{AuthorKind, Version};
+use retract_text::{AuthorKind, ChangeId, Key, Version};
 
 use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
+use super::copying::{self, Original};
 use super::extract::{
-    Admission, BODY_COPIES, Body, Caller, Params, Reply, check_name, page_size, parse_matter, wait_ms,
+    Admission, BODY_COPIES, Body, Caller, Params, Reply, check_name, page_size, parse_doc, parse_matter, wait_ms,
 };
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
@@ -23,29 +26,77 @@ use super::relay::is_guest;
 use super::word::Incoming;
 use super::{Api, files, firm, sharing, views};
 
+/// A document as it was when this request or an earlier try made it.
+pub(super) struct Created {
+    pub doc: DocId,
+    pub change: ChangeId,
+    pub title: String,
+    pub chars: usize,
+    pub is_repeat: bool,
+    pub runs: Vec<Run>,
+    pub warnings: Vec<FileWarning>,
+}
+
 pub(super) async fn create(
     api: Api,
     caller: Caller,
     admission: Admission,
     headers: http::HeaderMap,
     Body(mut request): Body<CreateDoc>,
-) -> Result<Reply<DocCreated>> {
+) -> Result<Response> {
     caller.require_writer()?;
-    let asked =
-        request.copy.is_some().then(|| (request.title.clone(), request.matter.clone(), request.authors.clone()));
-    let original = Box::pin(crate::copying::take(&api, &caller, &headers, &mut request)).await?;
-    let matter = firm::filing::for_new(&api, &caller, request.matter.as_deref()).await?;
+    let (wait, key_id) =
+        (wait_ms(request.wait_ms), request.key.as_ref().map(|key| DocId::for_key(caller.author(), key)));
+    let Created { doc, change, title, chars, is_repeat: repeated, runs, warnings } = match request.copy.take() {
+        None => make(&api, &caller, admission, request, None).await?,
+        Some(original) => {
+            // The original may have changed since the first try, or gone to the trash.
+            let original = parse_doc(&original)?;
+            let asked = ("copy", original, (&request.title, &request.matter, &request.authors));
+            let key = caller.key(request.key.as_deref(), &asked)?;
+            match (Box::pin(copying::take(&api, &caller, &headers, original, &mut request)).await, key_id.zip(key)) {
+                (Err(refusal), Some((key_id, key))) if refusal.code() == Code::Trashed => {
+                    let first = Box::pin(copying::made_with(&api, &caller, key_id, wait)).await?.ok_or(refusal)?;
+                    Box::pin(copying::earlier(&api, &caller, first, key)).await?
+                }
+                (taken, _) => make(&api, &caller, admission, request, Some((taken?, key))).await?,
+            }
+        }
+    };
+    let saved = saved(&api, doc, change, wait).await?;
+    let replicas = api.core.with(|node, now| {
+        // Without a key, no other server can have taken the same create.
+        let replicas = if key_id.is_some() { node.replicas_for_readers(now, doc) } else { node.replicas(now, doc) };
+        views::holders(node, replicas)
+    });
+    let (id, version) = (doc.to_string(), Version::from(change).to_string());
+    let receipt = DocCreated { id, title, chars, version, saved, repeated, replicas, runs, warnings };
+    let mut response = Reply::created(saved, receipt)?.into_response();
+    response.extensions_mut().insert(doc);
+    Ok(response)
+}
+
+/// A copy comes with its key.
+async fn make(
+    api: &Api,
+    caller: &Caller,
+    admission: Admission,
+    mut request: CreateDoc,
+    copy: Option<(Original, Option<Key>)>,
+) -> Result<Created> {
+    let (original, copys_key) = copy.unzip();
+    let matter = firm::filing::for_new(api, caller, request.matter.as_deref()).await?;
     let mut is_plain = original.as_ref().is_some_and(|it| it.is_plain);
-    let (mut word, mut held) = (None, api.pace.account(&caller).hold_nothing());
+    let (mut word, mut held) = (None, api.pace.account(caller).hold_nothing());
     let bytes = request.docx.as_ref().or(request.file.as_ref().map(|file| &file.data)).map_or(0, String::len);
     if let Some(read) = Incoming::take(&mut request)? {
-        let word = word.insert(Arc::new(admission.off_loop_in_turn(&api, bytes, read).await?));
+        let word = word.insert(Arc::new(admission.off_loop_in_turn(api, bytes, read).await?));
         held.grow(word.bytes().min(limits::BYTES_IN_FLIGHT / 2))?;
         request.text = word.digest.clone();
     } else if let Some(file) = request.file.take() {
         let name = file.name.clone();
         is_plain = files::names_plain(&name);
-        let read = admission.off_loop(&api, BODY_COPIES * bytes, move || files::text_of(&file));
+        let read = admission.off_loop(api, BODY_COPIES * bytes, move || files::text_of(&file));
         request.text = read.await?.map_err(Failure::bad)?;
         if request.title.is_empty() {
             request.title = files::title_of(&request.text, &name);
@@ -62,7 +113,7 @@ pub(super) async fn create(
     }
     let private = (caller.0.source.is_some() && matter.is_none() && original.is_none())
         .then(|| vec![caller.0.person().to_owned()]);
-    let access = sharing::listed(&caller, request.authors)?.or(private).unwrap_or_default();
+    let access = sharing::listed(caller, request.authors)?.or(private).unwrap_or_default();
     // Servers would take nothing more of it from here.
     if api.core.profile().owner.as_ref().is_some_and(|owner| !access.is_empty() && !access.contains(owner)) {
         let message = "this laptop reaches no server, and can make only documents that its owner may open; \
@@ -70,13 +121,13 @@ pub(super) async fn create(
         return Err(Failure::new(Code::Unavailable, message));
     }
     let verb = matter.map_or("create".to_owned(), |matter| format!("create in {matter}"));
-    let key = match &original {
-        // It may have changed since the first try.
-        Some(original) => caller.key(request.key.as_deref(), &("copy", original.doc, asked))?,
+    let key = match copys_key {
+        Some(key) => key,
         None => caller.key(request.key.as_deref(), &(verb, &request.title, &request.text, replicas, &access))?,
     };
+    let matters = original.map_or_else(|| Vec::from_iter(matter), |it| it.matters);
     let mut content =
-        NewDocument { title: request.title, text: request.text, replicas, access, matter, ..Default::default() };
+        NewDocument { title: request.title, text: request.text, replicas, access, matters, ..Default::default() };
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
     let mut writer = caller.writer();
     let mut doc = match key_id {
@@ -84,61 +135,50 @@ pub(super) async fn create(
         None => api.core.with(|node, _| node.new_own_doc_id()),
     };
     let wait = wait_ms(request.wait_ms);
-    if let Err(refusal) = sharing::check_names(&api, &caller, &content.access).await {
+    if let Err(refusal) = sharing::check_names(api, caller, &content.access).await {
         // The name may have been unknown at the first try, which then made the document.
         let is_retry = key.is_some() && api.core.request(Need::Open { doc, stale: false }, wait).await.is_ok();
         is_retry.then_some(()).ok_or(refusal)?;
     }
     let mut kinds = vec![AuthorKind::Person, AuthorKind::Agent, AuthorKind::Admin];
-    let change = loop {
+    let outcome = loop {
         if let Some(word) = word.clone() {
             let (plain, writer) = (content.clone(), writer.clone());
             content.changes = admission
-                .off_loop(&api, BODY_COPIES * word.bytes(), move || word.changes(&plain, doc, &writer, key))
+                .off_loop(api, BODY_COPIES * word.bytes(), move || word.changes(&plain, doc, &writer, key))
                 .await??;
         } else if is_plain {
             let (plain, writer) = (content.clone(), writer.clone());
             content.changes = admission
-                .off_loop(&api, BODY_COPIES * bytes, move || files::plain_changes(&plain, doc, &writer, key))
+                .off_loop(api, BODY_COPIES * bytes, move || files::plain_changes(&plain, doc, &writer, key))
                 .await??;
         }
         let need = Need::Create { doc, content: content.clone(), writer: writer.clone(), key };
         match api.core.request_as(&caller.0, need, wait, false).await?? {
+            Outcome::KeyTaken(first) if copys_key.is_some() => {
+                let key = key.expect("only a key can be taken");
+                return Ok(Created { warnings, ..Box::pin(copying::earlier(api, caller, first, key)).await? });
+            }
             // The first release named a document by its key alone. That document can tell whether this is a retry.
-            Outcome::KeyTaken(first) if Some(first) == key_id || (original.is_some() && first != doc) => doc = first,
+            Outcome::KeyTaken(first) if Some(first) == key_id => doc = first,
             // The first try may have come with another kind of token.
             Outcome::KeyTaken(first) => {
                 let is_its = |kind: &AuthorKind| key_id.map(|id| id.with_content(&content, *kind)) == Some(first);
                 let kind = kinds.extract_if(.., |kind| is_its(kind)).next().ok_or(retract_text::Error::KeyReused)?;
                 (doc, writer.kind) = (first, kind);
             }
-            outcome => break written(outcome),
+            outcome => break outcome,
         }
     };
     // Before the wait, since this peer may hand the document on and keep no copy.
     let opened = content.changes.iter().skip(1).map(|change| change.id()).filter(|id| id.seq == 1).map(|id| id.run);
-    let runs =
-        word.and_then(|_| api.core.with(|node, now| node.read(now, doc, |it| views::runs(it, opened))).ok()?.ok());
-    let saved = saved(&api, doc, change, wait).await?;
-    let replicas = api.core.with(|node, now| {
-        // Without a key, no other server can have taken the same create.
-        let replicas = if key.is_some() { node.replicas_for_readers(now, doc) } else { node.replicas(now, doc) };
-        views::holders(node, replicas)
-    });
-    let (id, version) = (doc.to_string(), Version::from(change).to_string());
-    Reply::created(
-        saved,
-        DocCreated {
-            id,
-            title: content.title,
-            chars,
-            version,
-            saved,
-            replicas,
-            runs: runs.unwrap_or_default(),
-            warnings,
-        },
-    )
+    // They are described as they are now, and the caller of a repeat may have been shut out since.
+    let describe = |node: &mut Node, now| {
+        caller.may_read(node, doc).then(|| node.read(now, doc, |it| views::runs(it, opened)).ok()?.ok())?
+    };
+    let (runs, is_repeat) = (word.and_then(|_| api.core.with(describe)), matches!(outcome, Outcome::Repeated(_)));
+    let (change, title, runs) = (written(outcome), content.title, runs.unwrap_or_default());
+    Ok(Created { doc, change, title, chars, is_repeat, runs, warnings })
 }
 
 /// Refuses a text that would grow past the limit. One that merges or reverts have pushed past it can still shrink.

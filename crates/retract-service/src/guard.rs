@@ -10,7 +10,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
-use super::access_log::Visit;
+use super::access_log::{Unanswered, Visit};
 use super::after::NextAfter;
 use super::extract::{Admission, Caller, RawBody, check_query, check_values, count_values};
 use super::failure::{Failure, Result};
@@ -59,7 +59,7 @@ pub(super) async fn guard_mcp<F: Future<Output = Response>>(
 /// Answers a call, and writes that in the access log unless another peer has decided it.
 pub(super) async fn guard(api: &Api, parts: Parts, body: &mut Payload, route: &Route) -> Response {
     let named = |name| route.path.split('/').zip(parts.uri.path().split('/')).find(|it| it.0 == name).map(|it| it.1);
-    let visit = Visit {
+    let mut visit = Visit {
         doc: named("{doc}").and_then(|doc| doc.parse().ok()),
         matter: named("{matter}").and_then(|matter| matter.parse().ok()),
         changes_rights: route.changes_rights,
@@ -67,14 +67,24 @@ pub(super) async fn guard(api: &Api, parts: Parts, body: &mut Payload, route: &R
     };
     let admitted = async { api.core.admit(bearer(&parts.headers)?).await }.await;
     let claims = admitted.clone().ok().or_else(|| api.core.gate().recall(bearer(&parts.headers).ok()?));
-    let response = async { serve(api, Caller::new(admitted?), parts, body, route).await }.await.into_response();
-    if response.extensions().get::<relay::PassedOn>().is_none() {
+    let response =
+        async { serve(api, Caller::new(admitted?), parts, body, (route, &visit)).await }.await.into_response();
+    let notes = response.extensions();
+    if notes.get::<relay::PassedOn>().is_none() && notes.get::<relay::Detour>().is_none() {
+        // A create names the document that it has made.
+        visit.doc = visit.doc.or(notes.get().copied());
         visit.log(&api.core, response.status().as_u16(), claims.as_deref());
     }
     response
 }
 
-async fn serve(api: &Api, caller: Caller, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
+async fn serve(
+    api: &Api,
+    caller: Caller,
+    mut parts: Parts,
+    body: &mut Payload,
+    (route, visit): (&Route, &Visit),
+) -> Result<Response> {
     check_query(&parts, &route.query)?;
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
@@ -118,10 +128,13 @@ async fn serve(api: &Api, caller: Caller, mut parts: Parts, body: &mut Payload, 
         let is_read = parts.method == Method::GET;
         let next = (!is_read).then(NextAfter::default);
         next.iter().for_each(|next| _ = parts.extensions.insert(next.clone()));
-        let mut response = match ((route.handler)(api.clone(), parts).await, write) {
+        let unanswered = (!is_read).then(|| Unanswered::new(&api.core, visit, &caller.0));
+        let response = match ((route.handler)(api.clone(), parts).await, write) {
             (Err(failure), Some(write)) => Err(Box::pin(write.qualify(api, &caller, failure)).await),
             (response, _) => response,
-        }?;
+        };
+        unanswered.into_iter().for_each(Unanswered::answered);
+        let mut response = response?;
         if let Some(next) = next {
             next.add_to(&mut response);
             return hold_until_sent(response, held).await.map_err(|_| {

@@ -10,12 +10,12 @@ use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
 use super::after::{MOST_HEADS, NextAfter, parse_after};
 use super::agreeing::Sender;
-use super::extract::{Admission, Caller, Params, parse_version, wait_ms};
+use super::extract::{Admission, Caller, Params, RawBody, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
 use super::pace::Held;
 use super::schedule::{Demand, Worker, room};
-use super::{Api, Forwarded, relay, views};
+use super::{Api, Forwarded, relay, tries, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
@@ -41,6 +41,8 @@ pub struct Handle {
     pub(crate) sender: Sender,
     /// It is that of a socket which has had its welcome.
     pub(crate) is_seated: bool,
+    /// Its key has been used in this document, so it cannot write.
+    is_repeat_in_trash: bool,
     /// The least that each of its jobs on a copy asks for.
     pub(crate) job: Demand,
     admission: Admission,
@@ -82,6 +84,7 @@ impl Handle {
             stale: read.stale,
             sender: Sender::Client(Try::First),
             is_seated: false,
+            is_repeat_in_trash: false,
             job: Demand::default(),
             admission: Admission { party: account.party(), may_be_refused: false, waited: Default::default() },
             request,
@@ -128,6 +131,8 @@ impl Handle {
 
     /// Refuses a caller who may not do this, now and at each later step of the request.
     pub fn require(&self, deed: Deed) -> Result<()> {
+        // The trash refuses new edits, and no receipts.
+        let deed = if self.is_repeat_in_trash && deed == Deed::Edit { Deed::TakeBack } else { deed };
         if deed as u8 > self.request.deed.load(Ordering::Relaxed) {
             self.api.core.peek(|node| node.allows(self.caller.principal(), self.doc, deed))?;
             self.request.deed.store(deed as u8, Ordering::Relaxed);
@@ -460,7 +465,7 @@ fn after_write(failure: Failure) -> Failure {
 /// The change that a request to write ended in.
 pub fn written(outcome: Outcome) -> ChangeId {
     match outcome {
-        Outcome::Written(change) => change,
+        Outcome::Written(change) | Outcome::Repeated(change) => change,
         other => unreachable!("a write ended in {other:?}"),
     }
 }
@@ -485,6 +490,11 @@ impl FromRequestParts for Handle {
         let admission = Admission::from_request_parts(parts, api).await?;
         let mut handle = Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? };
         handle.after.1 = parts.extensions.get().cloned();
+        if api.core.peek(|node| node.summary(doc).is_some_and(|summary| summary.filing.is_trashed))
+            && let Some(key) = parts.extensions.get().and_then(|RawBody(body)| tries::key_in(&handle.caller, body))
+        {
+            handle.is_repeat_in_trash = handle.read(|document| Ok(document.carrier_of(key).is_some())).await?;
+        }
         handle.require(*parts.extensions.get().expect("the guard ran first"))?;
         Ok(handle)
     }

@@ -13,6 +13,7 @@ use super::Api;
 use super::extract::{Caller, parse_doc};
 use super::failure::{Failure, Result};
 use super::message::{IntoResponse, Response};
+use crate::access::Kind;
 use crate::{ForwardError, Forwarded, Repeat};
 
 /// An extension on a response: another peer has given it.
@@ -85,10 +86,13 @@ async fn pass_to_writer(api: &Api, doc: DocId, call: &str, parts: &Parts, body: 
 
 /// Whether this is a laptop, which learns of documents with its owner's rights, and the caller has others.
 pub(super) fn is_guest(node: &Node, caller: &Caller) -> bool {
-    node.profile()
-        .owner
-        .as_deref()
-        .is_some_and(|owner| !caller.is(owner) || caller.is_admin() || caller.0.matter.is_some())
+    let has_their_rights = |owner| {
+        caller.is(owner)
+            && caller.0.kind == Kind::Person
+            && caller.0.matter.is_none()
+            && node.register().has_laptops_groups(caller.principal())
+    };
+    node.profile().owner.as_deref().is_some_and(|owner| !has_their_rights(owner))
 }
 
 /// For a request whose token has been let in.
@@ -155,7 +159,8 @@ async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Opti
     let (path, is_read) = (parts.uri.path(), parts.method == Method::GET);
     let original = (path == "/v1/docs" && !is_read).then(|| original_of(body)).flatten();
     let homes = original.map(|doc| api.core.peek(|node| node.route(doc)));
-    let homes = homes.filter(|route| !route.local || api.core.profile().owner.is_some()).map(|route| route.peers);
+    let is_online_laptop = |node: &Node| node.profile().owner.is_some() && !node.servers_in_reach().is_empty();
+    let homes = homes.filter(|route| !route.local || api.core.peek(is_online_laptop)).map(|route| route.peers);
     let leaves_a_copy = (path == "/v1/docs" && !is_read) || path.starts_with("/v1/sweeps");
     let lists = (path == "/v1/docs" && is_read) || path.starts_with("/v1/sweeps");
     let checks_stub = path == "/v1/tokens/check" && api.core.profile().owner.is_some();

@@ -76,8 +76,6 @@ fn own_token(api: &Api, caller: &Caller, request: &Revoke) -> Option<(String, u6
     api.core.peek(made)
 }
 
-/// Tokens are made without a peer and dated by their maker's clock, so this peer's own says nothing of which exist.
-/// Every token that a peer has seen is covered by its own date. For the rest, the latest plausible present is taken.
 async fn revoke_author(
     api: &Api,
     caller: &Caller,
@@ -86,8 +84,23 @@ async fn revoke_author(
     wait: Duration,
 ) -> Result<Reply<Revoked>> {
     check_author(&author)?;
+    let (until_ms, authors) = latest_issue(api, caller, &author, senders_ms).await?;
+    let (saved, unconfirmed) = save(api, caller, Revocation::of_name(&author, until_ms), wait).await?;
+    Reply::written(saved, Revoked { token_id: String::new(), authors, until_ms: Some(until_ms), saved, unconfirmed })
+}
+
+/// The latest date that a token of this author can bear so far, and the spellings of the name that peers know.
+///
+/// Tokens are made without a peer and dated by their maker's clock, so this peer's own says nothing of which exist.
+/// Every token that a peer has seen is covered by its own date. For the rest, the latest plausible present is taken.
+pub(super) async fn latest_issue(
+    api: &Api,
+    caller: &Caller,
+    author: &str,
+    senders_ms: Option<u64>,
+) -> Result<(u64, Vec<String>)> {
     let at_least_ms = caller.0.issued_ms.max(senders_ms.unwrap_or(0));
-    let known = survey(api, caller, Query::Authors(vec![author.clone()])).await?;
+    let known = survey(api, caller, Query::Authors(vec![author.to_owned()])).await?;
     if at_least_ms > known.clock_ms.max(caller.0.issued_ms).saturating_add(LONGEST_LEAD_MS) {
         return Err(Failure::bad(
             "nothing was revoked: the sender's clock, `now_ms`, is over a week ahead of the peers'",
@@ -95,13 +108,16 @@ async fn revoke_author(
     }
     let until_ms = known.authors.values().copied().fold(known.clock_ms.max(at_least_ms), u64::max);
     api.core.recheck(&caller.0)?;
-    let (saved, unconfirmed) = save(api, caller, Revocation::of_name(&author, until_ms), wait).await?;
-    let authors = known.authors.into_keys().collect();
-    Reply::written(saved, Revoked { token_id: String::new(), authors, until_ms: Some(until_ms), saved, unconfirmed })
+    Ok((until_ms, known.authors.into_keys().collect()))
 }
 
 /// Takes effect here at once, and elsewhere as gossip arrives.
-async fn save(api: &Api, caller: &Caller, revocation: Revocation, wait: Duration) -> Result<(bool, Vec<String>)> {
+pub(super) async fn save(
+    api: &Api,
+    caller: &Caller,
+    revocation: Revocation,
+    wait: Duration,
+) -> Result<(bool, Vec<String>)> {
     let credential = revocation.to_string();
     api.core.with(|node, now| node.revoke(now, &credential))?;
     await_stored(api, caller, credential, (wait, STRAGGLERS)).await

@@ -5,7 +5,7 @@ use http::request::Parts;
 use http::{Method, Request};
 use retract_api::{Code, Read, Tries, headers};
 use retract_sync::{DocId, Need, Node, PeerId};
-use retract_text::Key;
+use retract_text::{Key, KeyName};
 use serde::Deserialize;
 
 use super::cluster::peer_names;
@@ -17,6 +17,14 @@ use super::{Api, Repeat, relay};
 
 /// How long the holders get to say whether they have a key.
 const ASKING_MS: u64 = 2_000;
+
+pub(super) fn key_in(caller: &Caller, body: &[u8]) -> Option<KeyName> {
+    #[derive(Deserialize)]
+    struct Keyed {
+        key: String,
+    }
+    Some(Key::new(caller.author(), &serde_json::from_slice::<Keyed>(body).ok()?.key, &[]).name())
+}
 
 /// One try of a write to a document.
 pub(super) struct Try {
@@ -60,6 +68,10 @@ impl Try {
             Code::KeyReused => failure,
             // The caller's rights are checked before its key.
             Code::Forbidden if self.tries.resent => failure.with(|it| it.uncertain = Some(true)),
+            // Without a key, the trash refuses it before it can be told for a repeat.
+            Code::Trashed if self.tries.resent && key_in(caller, &self.body).is_none() => {
+                failure.with(|it| it.uncertain = Some(true))
+            }
             code if matches!(code.status(), 404 | 409 | 413) => {
                 self.doubt(api, caller, &failure).await.unwrap_or(failure)
             }
@@ -69,12 +81,8 @@ impl Try {
 
     /// A refusal that depends on the document speaks only for the holders that this peer has heard.
     async fn doubt(&self, api: &Api, caller: &Caller, refusal: &Failure) -> Option<Failure> {
-        #[derive(Deserialize)]
-        struct Keyed {
-            key: String,
-        }
         let (doc, Tries { resent, .. }) = (self.doc, self.tries);
-        let key = Key::new(caller.author(), &serde_json::from_slice::<Keyed>(&self.body).ok()?.key, &[]).name();
+        let key = key_in(caller, &self.body)?;
         // A laptop's callers go on while it is offline, and say so if they have tried elsewhere.
         (api.core.peek(|node| node.summary(doc).is_some()) && (resent || api.core.profile().owner.is_none()))
             .then_some(())?;

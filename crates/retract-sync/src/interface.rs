@@ -83,7 +83,7 @@ pub enum Need {
     /// This peer holds all that a revert and its choices name. Ends in `Selected`, for a dry run or [`crate::Node::revert`].
     Select { doc: DocId, target: RevertScope, choices: retract_text::Choices },
     /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::with_content`;
-    /// without, `Node::new_doc_id`. Ends in `Written` or `KeyTaken`.
+    /// without, `Node::new_doc_id`. Ends in `Written`, `Repeated` or `KeyTaken`.
     Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },
     /// The key has its change here: that of `plan`, or of an earlier try's plan. `plan` may be empty if [`crate::Node::has_plan`].
     /// Ends in `Written`, `KeyReused`, `CutOff` or `Undecided`. Unlike any other, it may take effect after it has failed.
@@ -112,6 +112,8 @@ pub enum Outcome {
     Selected(Selection),
     /// The change to wait on with `Need::Saved`. A revert's name is its `run`.
     Written(ChangeId),
+    /// The same, where an earlier try had created the document.
+    Repeated(ChangeId),
     /// Nothing was created, because this other document was made with the key.
     KeyTaken(DocId),
     Surveyed(Box<Survey>),
@@ -140,7 +142,8 @@ pub struct NewDocument {
     pub replicas: u8,
     /// Empty: open to the firm.
     pub access: Vec<String>,
-    pub matter: Option<MatterId>,
+    /// Several only for the copy of a document whose filings have raced.
+    pub matters: Vec<MatterId>,
     /// For a document from a file: its first change, made by [`Self::begin`], and those that come in with that. `text` then
     /// only has to tell the file from others. Their runs are closed here.
     pub changes: std::sync::Arc<[retract_text::Change]>,
@@ -161,7 +164,7 @@ impl NewDocument {
             token: None,
         };
         let (replicas, access) = (self.replicas.to_string(), self.access.join("\n"));
-        let filing = self.matter.map(|matter| Filing::default().value_for([&matter]));
+        let filing = (!self.matters.is_empty()).then(|| Filing::default().value_for(&self.matters));
         let mut attributes = vec![(ACCESS, &*access), (REPLICAS, &replicas), (TITLE, &self.title)];
         attributes.splice(1..1, filing.as_deref().map(|value| (MATTER, value)));
         create(&signature, &attributes)

@@ -372,7 +372,8 @@ impl Node {
             let signature = self.sign(now, writer, "");
             self.write(now, doc, |it| it.set_attributes(&[(attribute::CREATED, "")], &signature, Some(naming)))?;
         }
-        Ok(Outcome::Written(self.document(doc)?.written_with(naming)?.unwrap_or(closed)))
+        let last = self.document(doc)?.written_with(naming)?.unwrap_or(closed);
+        Ok(if fresh { Outcome::Written(last) } else { Outcome::Repeated(last) })
     }
 
     fn pin(&mut self, doc: DocId, pinned: bool) -> Result<Outcome, Error> {

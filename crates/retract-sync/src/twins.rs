@@ -13,12 +13,12 @@ use crate::{DocId, NewDocument, Node};
 impl DocId {
     /// The document with this content, among those of the key that `self` [stands for](Self::for_key).
     pub fn with_content(self, content: &NewDocument, kind: AuthorKind) -> Self {
-        let NewDocument { title, text, replicas, access, matter, .. } = content;
+        let NewDocument { title, text, replicas, access, matters, .. } = content;
         let mut hasher = blake3::Hasher::new_derive_key("retract document for content");
         hasher.update(&self.0).update(&[*replicas]);
         // No name of an author has a line end.
-        let matter = matter.map(|matter| format!("\n{matter}"));
-        for part in [title, text].into_iter().chain(access).chain(&matter) {
+        let matters = Vec::from_iter(matters.iter().map(|matter| format!("\n{matter}")));
+        for part in [title, text].into_iter().chain(access).chain(&matters) {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
         }
         // The first change names it. A person's ID is the one that earlier releases gave to all.
@@ -54,7 +54,7 @@ impl Node {
     }
 
     /// The same, here or on a peer that has said that it lacks `doc`.
-    pub(crate) fn known_twin_of(&self, doc: DocId) -> Option<DocId> {
+    pub fn known_twin_of(&self, doc: DocId) -> Option<DocId> {
         self.twin_of(doc).or_else(|| self.loaded(doc)?.answers.values().find_map(|answer| answer.twin))
     }
 }

@@ -455,6 +455,7 @@ class DocCreated:
     runs: list[RunInfo]
     warnings: list[FileWarning]
     chars: int | None
+    repeated: bool
     title: str | None
 
 

@@ -28,7 +28,7 @@ fn check_filing(node: &Node, handle: &Handle, matter: MatterId, creator: &str) -
     let is_theirs = caller.is(creator) || agents::person_in(creator).is_some_and(|person| caller.is(person));
     let message = if summary.filing.matters.is_empty() && !is_theirs {
         format!("{creator} created this document, so only they or an admin can first put it in a matter")
-    } else if node.register().passes_wall(summary, Some(matter)) {
+    } else if node.register().passes_wall(summary, &[matter]) {
         "this document's matter has a wall, so only an admin can move it".to_owned()
     } else {
         return Ok(());

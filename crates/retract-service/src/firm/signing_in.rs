@@ -6,12 +6,12 @@ use http::HeaderMap;
 use retract_api::Code;
 use retract_sync::{Fact, GROUP, Node, fold_name};
 
-use super::{Writing, agents};
-use crate::Api;
+use super::{STRAGGLERS, Writing, agents};
 use crate::access::{Claims, Denied, Kind, Source};
 use crate::access_log::Visit;
 use crate::extract::Caller;
 use crate::failure::{Failure, Result};
+use crate::{Api, tokens};
 
 /// Groups of more bytes would make a token that proxies refuse. It then gets only those that some matter has.
 const GROUP_BYTES: usize = 3 << 10;
@@ -81,12 +81,16 @@ async fn admit(api: &Api, identity: &Identity, claims: &mut Claims) -> Result<()
         let groups = is_news.then_some(Fact::Groups { name, groups, at_sign_in: true });
         Ok::<_, Failure>(Vec::from_iter(tie.into_iter().chain(groups)))
     })?;
+    let caller = Caller::new(claims.clone().into());
     if !facts.is_empty() {
-        let caller = Caller::new(claims.clone().into());
         Writing::new(api, &caller, None, &())?.write(None, |node| name_of(node, identity).map(|_| facts)).await?;
-        // Another server may have given the name away meanwhile.
-        api.core.peek(|node| name_of(node, identity))?;
     }
+    // After the tie, so that an account which this disables cannot go on to a third name.
+    for bar in api.core.with(|node, now| node.carry_bars(now, &identity.subject, &claims.author))? {
+        tokens::await_stored(api, &caller, bar.receipt(), (tokens::STORE_WITHIN, STRAGGLERS)).await?;
+    }
+    // Another server may have given the name away meanwhile.
+    api.core.peek(|node| name_of(node, identity))?;
     api.core.recheck(claims)
 }
 

@@ -1,12 +1,15 @@
 //! Listing those who have signed in, disabling one, and releasing a name.
 
+use std::time::Duration;
+
+use futures_util::future::try_join;
 use retract_api::{Code, DisableUser, ListUsers, Recorded, User, UserList, Write};
-use retract_sync::{Fact, fold_name};
+use retract_sync::{Fact, Node, Revocation, fold_name};
 
 use super::Writing;
-use crate::extract::{Body, Caller, Name, Params, Reply, check_name, page_size};
+use crate::extract::{Body, Caller, Name, Params, Reply, check_name, page_size, wait_ms};
 use crate::failure::{Failure, Result};
-use crate::{Api, rights, sharing};
+use crate::{Api, rights, sharing, tokens};
 
 pub async fn list(api: Api, caller: Caller, Params(query): Params<ListUsers>) -> Result<Reply<UserList>> {
     rights::require_person(&caller, "list the firm's people")?;
@@ -50,7 +53,7 @@ pub async fn disable(
     writing.write_about(&name, wait_ms, |_| Ok(Fact::Disabled { name: name.trim().to_owned(), disabled })).await
 }
 
-/// Whoever next signs in under the name gets it, with all its roles and walls.
+/// Whoever next signs in under the name gets it, with all its roles and walls. So its tokens and laptops end here.
 pub async fn release(
     api: Api,
     caller: Caller,
@@ -59,9 +62,28 @@ pub async fn release(
 ) -> Result<Reply<Recorded>> {
     check_other(&caller, &name, "release")?;
     let writing = Writing::new(&api, &caller, request.key, &("release", &name))?;
-    let release = |node: &retract_sync::Node| match node.register().user(&name) {
+    let release = |node: &Node| match node.register().user(&name) {
         Some(user) => Ok(Fact::Tie { name: user.name.clone(), subject: None }),
         None => Err(Failure::new(Code::NotFound, format!("nobody has signed in as {name:?}"))),
     };
-    writing.write_about(&name, request.wait_ms, release).await
+    api.core.peek(release)?;
+    let (until_ms, authors) = tokens::latest_issue(&api, &caller, &name, None).await?;
+    // A retry must spare the name's next bearer.
+    let until_ms = match api.core.peek(|node| node.register().entry(writing.id)) {
+        Some(first) => first.time_ms,
+        None => until_ms.max(api.core.now().unix_ms),
+    };
+    api.core.peek(|node| writing.is_repeat(node))?;
+    let wait = Duration::from_millis(wait_ms(request.wait_ms));
+    // Both take effect in one turn, so that no sign-in comes between them.
+    let ((is_revoked, unaware), (is_released, mut unconfirmed)) = try_join(
+        tokens::save(&api, &caller, Revocation::of_name(&name, until_ms), wait),
+        writing.write(request.wait_ms, |node| Ok(vec![release(node)?])),
+    )
+    .await?;
+    unconfirmed.extend(unaware);
+    unconfirmed.sort();
+    unconfirmed.dedup();
+    let saved = is_revoked && is_released;
+    Reply::written(saved, Recorded { authors, saved, unconfirmed })
 }

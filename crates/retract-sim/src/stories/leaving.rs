@@ -1,14 +1,12 @@
 //! Someone is walled off, removed, disabled or signed out, and goes on where that has not been heard of.
 
-use std::time::Duration;
-
 use retract_api::{Code, Doc, DocList, Why};
-use retract_service::Identity;
 use retract_service::access::{Claims, Kind};
 use retract_store::Options;
 use retract_sync::Tuning;
 use serde_json::{Value, json};
 
+use super::accounts::sign_in;
 use super::claims::cut_off;
 use super::revoking::{marks, post_in, revoke, write_on};
 use super::walls::{Case, new_matter, restart, usual};
@@ -366,16 +364,6 @@ fn a_disabled_users_laptop_stops_serving_at_its_next_dial_and_serves_again_once_
             assert_eq!(read().await.result.unwrap().text, TERMS);
         });
     }
-}
-
-async fn sign_in(sim: &Sim, peer: usize, groups: &[&str]) -> Client {
-    let (groups, life) = (groups.iter().map(ToString::to_string).collect(), Duration::from_secs(36_000));
-    let identity = Identity { subject: "1".into(), name: "fay".into(), groups, is_admin: false, life };
-    let (answer, answered) = futures_channel::oneshot::channel();
-    let service = sim.world().peers[peer].process_mut().service.clone();
-    let task = async move { _ = answer.send(service.sign_in(Ok(identity), &Default::default()).await.ok()) };
-    sim.world().peers[peer].process_mut().spawn(Box::pin(task));
-    Client::with_claims(sim, answered.await.unwrap().unwrap())
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! Faults that take a partition, a clock or a change of machines to show, each played on its own.
 
+mod accounts;
 mod across;
 mod all_saved;
 mod backups;
 mod claims;
 mod clocks;
+mod copies;
 mod dates;
 mod effects;
 mod floods;

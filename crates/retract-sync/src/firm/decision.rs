@@ -105,10 +105,13 @@ impl Register {
         }
     }
 
-    /// Whether the document would leave a matter that has a wall, by going to this one or to none. Only an admin may do that.
-    pub fn passes_wall(&self, summary: &Summary, to: Option<MatterId>) -> bool {
-        let left = summary.filing.matters.iter().filter(|matter| Some(**matter) != to);
-        left.filter_map(|matter| self.matter(*matter)).any(|matter| matter.walls().next().is_some())
+    /// Whether the document would leave a matter that has a wall, by going to these. Only an admin may do that.
+    pub fn passes_wall(&self, summary: &Summary, to: &[MatterId]) -> bool {
+        let has_wall = |matter: MatterId| match &self.excerpt {
+            Some(excerpt) => excerpt.has_wall(matter),
+            None => self.matter(matter).is_some_and(|matter| matter.walls().next().is_some()),
+        };
+        summary.filing.matters.iter().any(|matter| !to.contains(matter) && has_wall(*matter))
     }
 
     fn least_role(&self, who: &Principal, matters: &[MatterId]) -> Result<Role, Denial> {
@@ -118,7 +121,7 @@ impl Register {
     /// One's best entry counts, and a wall beats them all.
     pub(super) fn role(&self, who: &Principal, matter: MatterId) -> Result<Role, Denial> {
         if let Some(excerpt) = &self.excerpt {
-            return excerpt.role(who, matter);
+            return excerpt.role(who, self.as_members(who), matter);
         }
         let matter = self.matter(matter).ok_or(Denial::UnknownMatter)?;
         let best = || self.as_members(who).filter_map(|name| matter.role_of(name)).max();

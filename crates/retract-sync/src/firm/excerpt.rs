@@ -6,6 +6,7 @@ use retract_prose::name_key;
 use retract_store::Request;
 use serde::{Deserialize, Serialize};
 
+use super::register::Vouched;
 use super::{Denial, MatterId, Principal, Register, Role};
 use crate::FoldedName;
 use crate::ids::hash_bytes;
@@ -16,9 +17,24 @@ const BLOB: &str = "roles";
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Content {
-    /// Each with the names that are walled off, since the owner's agents may bear any.
-    roles: BTreeMap<MatterId, (Role, Vec<FoldedName>)>,
+    rights: Rights,
     disabled: BTreeSet<FoldedName>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Rights {
+    matters: BTreeMap<MatterId, Admission>,
+    /// By which servers let the laptop in. A token there may have others.
+    groups: BTreeSet<String>,
+    vouched: Vouched,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Admission {
+    /// Under the owner's name, and under each of those groups.
+    roles: BTreeMap<String, Role>,
+    /// All of them, since the owner's agents may bear any name.
+    walled: Vec<FoldedName>,
 }
 
 /// As a server sends it.
@@ -39,33 +55,63 @@ impl Told {
 /// As the laptop has it.
 pub(super) struct Excerpt {
     owner: String,
-    roles: BTreeMap<MatterId, (Role, Vec<FoldedName>)>,
+    rights: Rights,
     pub digest: u64,
 }
 
 impl Excerpt {
-    pub fn role(&self, who: &Principal, matter: MatterId) -> Result<Role, Denial> {
-        let is_served = |(_, walled): &&(Role, Vec<FoldedName>)| {
-            who.names.contains(&self.owner) && !who.folded.iter().any(|name| walled.contains(name))
+    /// `names` are all under which a matter may list the caller.
+    pub fn role<'a>(
+        &self,
+        who: &Principal,
+        names: impl Iterator<Item = &'a String>,
+        matter: MatterId,
+    ) -> Result<Role, Denial> {
+        let is_served = |it: &&Admission| {
+            who.names.contains(&self.owner) && !who.folded.iter().any(|name| it.walled.contains(name))
         };
-        self.roles.get(&matter).filter(is_served).map(|(role, _)| *role).ok_or(Denial::ShutOut)
+        let admission = self.rights.matters.get(&matter).filter(is_served).ok_or(Denial::ShutOut)?;
+        names.filter_map(|name| admission.roles.get(name)).max().copied().ok_or(Denial::ShutOut)
+    }
+
+    /// A matter that it was not told of may have one.
+    pub fn has_wall(&self, matter: MatterId) -> bool {
+        self.rights.matters.get(&matter).is_none_or(|it| !it.walled.is_empty())
+    }
+
+    pub fn vouched(&self, who: &Principal) -> Option<&Vouched> {
+        (who.names.last() == Some(&self.owner)).then_some(&self.rights.vouched)
     }
 }
 
 impl Register {
+    /// On a laptop: whether its servers show it just what they would show its owner with this token's groups.
+    pub fn has_laptops_groups(&self, who: &Principal) -> bool {
+        let own = BTreeSet::from_iter(self.groups(who));
+        self.excerpt.as_ref().is_some_and(|excerpt| excerpt.rights.groups.iter().eq(own))
+    }
+
     pub(super) fn excerpt_for(&self, owner: &Principal) -> Told {
-        let walled = |matter| self.matter(matter).into_iter().flat_map(|it| it.walls().map(|(name, _)| name)).collect();
-        let roles = self.matters_of(owner).into_iter().map(|(matter, role)| (matter, (role, walled(matter))));
-        Told::of(&Content { roles: roles.collect(), disabled: self.disabled.clone() })
+        let names = BTreeSet::from_iter(self.as_members(owner).cloned());
+        let admission = |id| {
+            let matter = self.matter(id)?;
+            Some((id, Admission { roles: matter.roles_of(&names), walled: matter.walls().map(|it| it.0).collect() }))
+        };
+        let rights = Rights {
+            matters: self.matters_of(owner).into_keys().filter_map(admission).collect(),
+            groups: self.groups(owner).map(str::to_owned).collect(),
+            vouched: self.vouched(owner).cloned().unwrap_or_default(),
+        };
+        Told::of(&Content { rights, disabled: self.disabled.clone() })
     }
 
     /// For a laptop that is let in no more, and so would not hear of the next wall.
     pub(super) fn excerpt_without_roles(&self) -> Told {
-        Told::of(&Content { roles: BTreeMap::new(), disabled: self.disabled.clone() })
+        Told::of(&Content { rights: Rights::default(), disabled: self.disabled.clone() })
     }
 
     pub(super) fn recover_excerpt(&mut self, blobs: &BTreeMap<String, Vec<u8>>, owner: &str) {
-        self.excerpt = Some(Excerpt { owner: name_key(owner).into(), roles: BTreeMap::new(), digest: 0 });
+        self.excerpt = Some(Excerpt { owner: name_key(owner).into(), rights: Rights::default(), digest: 0 });
         blobs.get(BLOB).and_then(|bytes| self.take_excerpt(str::from_utf8(bytes).ok()?));
     }
 
@@ -75,7 +121,7 @@ impl Register {
         let news = content.zip(self.excerpt.as_mut()).and_then(|(content, excerpt)| {
             let digest = Told::of(&content).digest;
             (std::mem::replace(&mut excerpt.digest, digest) != digest).then_some(())?;
-            (excerpt.roles, self.disabled) = (content.roles, content.disabled);
+            (excerpt.rights, self.disabled) = (content.rights, content.disabled);
             self.revision += 1;
             Some(Request::PutBlob { name: BLOB.into(), bytes: line.into() })
         });

@@ -29,7 +29,7 @@ pub struct Principal {
     pub(super) folded: Vec<FoldedName>,
     /// Each with [`GROUP`] before it.
     pub(super) groups: Vec<String>,
-    /// It has the groups of the latest sign-in of whom it works for, in place of those.
+    /// It also has the groups of the latest sign-in of whom it works for.
     pub follows_sign_ins: bool,
     pub read_only: bool,
     /// The token's own limits.

@@ -1,16 +1,19 @@
 //! What the entries come to. That does not depend on the order in which they arrive.
 
+mod groups;
 mod oustings;
+mod renamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_prose::name_key;
-use retract_text::AuthorKind;
 
+use self::groups::Groups;
+pub(super) use self::groups::Vouched;
 use super::excerpt::Excerpt;
 use super::lines::{Lines, stored_lines};
 use super::principal::as_groups;
-use super::{AgentToken, EVERYONE, Entry, EntryId, Fact, GROUP, MatterId, Principal, Role};
+use super::{AgentToken, Entry, EntryId, Fact, MatterId, Principal, Role};
 use crate::{FoldedName, PeerId};
 
 /// The values of one subject.
@@ -87,6 +90,11 @@ impl Matter {
         self.members.keys().filter_map(|name| Some((&name[..], self.role_of(name)?)))
     }
 
+    /// The roles of those of these names that it lists.
+    pub(super) fn roles_of(&self, names: &BTreeSet<String>) -> BTreeMap<String, Role> {
+        names.iter().filter_map(|name| Some((name.clone(), self.role_of(name)?))).collect()
+    }
+
     pub(super) fn walls_off(&self, name: &FoldedName) -> bool {
         self.walls.get(name).is_some_and(|wall| wall.ayes().next().is_some())
     }
@@ -128,14 +136,6 @@ impl User {
             (self.name, self.first) = (name, Some(naming));
         }
     }
-}
-
-/// One person's, each with [`GROUP`] before it.
-#[derive(Default)]
-struct Groups {
-    at_sign_in: Values<Vec<String>>,
-    /// In any token or laptop's credential.
-    ever: BTreeSet<String>,
 }
 
 /// Whose rights may have changed.
@@ -244,39 +244,6 @@ impl Register {
 
     pub fn tokens_of(&self, maker: &str) -> &[AgentToken] {
         self.tokens.get(&FoldedName::of(maker)).map_or(&[], Vec::as_slice)
-    }
-
-    /// Those that every standing entry gives it.
-    pub(super) fn groups_of(&self, laptop: PeerId) -> Vec<String> {
-        self.laptops.get(&laptop).into_iter().flat_map(Values::common).cloned().collect()
-    }
-
-    /// All under which a matter may list the caller now.
-    pub(super) fn as_members<'a>(&'a self, who: &'a Principal) -> impl Iterator<Item = &'a String> {
-        let person = who.folded.last().filter(|_| who.follows_sign_ins).and_then(|name| self.groups.get(name));
-        let latest = person.map(|it| &it.at_sign_in).filter(|it| !it.standing.is_empty());
-        let is_kept = move |name: &&String| latest.is_none() || !name.starts_with(GROUP) || *name == EVERYONE;
-        who.as_members().filter(is_kept).chain(latest.into_iter().flat_map(Values::common))
-    }
-
-    /// The caller's groups as they count now.
-    pub fn groups<'a>(&'a self, who: &'a Principal) -> impl Iterator<Item = &'a str> {
-        self.as_members(who).filter(|name| *name != EVERYONE).filter_map(|name| name.strip_prefix(GROUP))
-    }
-
-    /// Whether these are the groups of the person's latest sign-in.
-    pub fn has_signed_in_with(&self, person: &str, groups: &[String]) -> bool {
-        let known = self.groups.get(&FoldedName::of(person)).into_iter().flat_map(|it| it.at_sign_in.common());
-        BTreeSet::from_iter(known.cloned()) == as_groups(groups).collect()
-    }
-
-    pub(super) fn has_shown(&self, person: &str, groups: &[String]) -> bool {
-        let known = self.groups.get(&FoldedName::of(person));
-        as_groups(groups).all(|group| known.is_some_and(|it| it.ever.contains(&group)))
-    }
-
-    pub(crate) fn owner_of(&self, laptop: PeerId, owner: &str) -> Principal {
-        Principal::new(owner, AuthorKind::Person, None, &self.groups_of(laptop))
     }
 
     /// Whether the fact ends access at a date, after which edits are marked as those of a revoked token are.
@@ -407,7 +374,8 @@ impl Register {
                 let known = self.groups.entry(FoldedName::of(&name)).or_default();
                 known.ever.extend(as_groups(&groups));
                 if at_sign_in {
-                    known.at_sign_in.put(id, as_groups(&groups).collect(), replaces);
+                    known.note_sign_in(id, &groups, replaces);
+                    self.touched.is_anyone = true;
                 }
             }
             Fact::Token(token) => self.tokens.entry(FoldedName::of(&entry.author)).or_default().push(token),

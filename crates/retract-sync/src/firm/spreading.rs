@@ -53,6 +53,12 @@ impl Node {
         Ok(())
     }
 
+    /// Puts the walls and the disabling of an account's released names on its present one. Gives the entries.
+    pub fn carry_bars(&mut self, now: Time, subject: &str, name: &str) -> Result<Vec<EntryId>, Error> {
+        let bars = self.register().bars_to_carry(subject, name).into_iter();
+        bars.map(|(id, author, fact)| self.record(now, (id, 0), (&author, None), vec![fact]).map(|()| id)).collect()
+    }
+
     pub(crate) fn has_stored_in_register(&self, id: EntryId) -> bool {
         self.register().lines.has_stored(id)
     }
@@ -160,7 +166,7 @@ impl Node {
             self.note_groups(peer);
             let Some(link) = self.links.open.get_mut(&peer) else { continue };
             let Some(owner) = link.owner().map(|owner| self.roster.register.owner_of(peer, owner)) else { continue };
-            if touched.is_anyone || owner.as_members().any(|name| touched.members.contains(name)) {
+            if touched.is_anyone || self.roster.register.as_members(&owner).any(|name| touched.members.contains(name)) {
                 let before = link.told.take().map(|told| told.digest);
                 if let Some(Told { line, .. }) = self.told(peer).filter(|told| Some(told.digest) != before).cloned() {
                     self.links

@@ -116,7 +116,7 @@ impl Node {
         }
         let manages = [attribute::ACCESS, attribute::MATTER, attribute::TRASHED].into_iter().any(sets);
         let passes_wall =
-            sets(attribute::MATTER) && by.kind != AuthorKind::Admin && self.register().passes_wall(summary, None);
+            sets(attribute::MATTER) && by.kind != AuthorKind::Admin && self.register().passes_wall(summary, &[]);
         !passes_wall
             && self.register().role_of_laptop(laptop, owner, summary)
                 >= Some(if manages { Role::Own } else { Role::Edit })

@@ -385,7 +385,7 @@ impl Cluster {
 
     pub fn written(&mut self, name: Name, need: Need, wait_ms: u64) -> Result<ChangeId, Error> {
         self.ask(name, need, wait_ms).map(|outcome| match outcome {
-            Outcome::Written(change) => change,
+            Outcome::Written(change) | Outcome::Repeated(change) => change,
             other => panic!("{name} answered {other:?}"),
         })
     }

@@ -17,7 +17,7 @@ pub enum Command {
     List(Call<List>),
     /// Stop every token and laptop of a name, and its agents'. It needs an admin's token
     Disable(Call<Disable>),
-    /// Let another account at the provider sign in under a name. It needs an admin's token
+    /// Let another account at the provider sign in under a name, and revoke its tokens and laptops. It needs an admin's token
     Release(Call<Release>),
 }
 
@@ -93,7 +93,12 @@ impl Action for Release {
 
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let done = context.client.release_user(&self.name, Default::default()).await?;
-        let said = |_: &_| say!("Whoever next signs in as {} gets that name, with its roles.", line(&self.name));
+        let said = |_: &_| {
+            let name = line(&self.name);
+            say!(
+                "Whoever next signs in as {name} gets that name, with its roles and walls. Its old tokens are revoked."
+            )
+        };
         context.recorded(&done, (done.saved, &done.unconfirmed), said)
     }
 }

@@ -154,6 +154,9 @@ impl Decision {
 pub const REPEATED: &str =
     "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.";
 
+pub const REPEATED_CREATE: &str = "This is the document that an earlier, identical call made, with any edits since. \
+     For a fresh one, pass a new key or another title.";
+
 pub fn key_of(arguments: &impl serde::Serialize) -> String {
     blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
 }

@@ -25,9 +25,17 @@ impl Tools {
             let matter = find_matter_if(&self.client, call.matter.as_deref()).await?;
             let (title, text) = (call.title, call.text.unwrap_or_default());
             let request = api::CreateDoc { title, text, copy, matter, key, ..Default::default() };
-            let (_, api::DocCreated { id, title, version, saved, .. }) = self.client.create(request).await?;
+            let (_, api::DocCreated { id, title, version, saved, repeated, .. }) = self.client.create(request).await?;
             let link = crate::editor::link(&self.client.url(), &[("doc", &id)]);
-            Ok(json!({ "doc": id, "title": title, "version": version, "saved": saved, "link": link }))
+            Ok(json!({
+                "doc": id,
+                "title": title,
+                "version": version,
+                "saved": saved,
+                "link": link,
+                "repeated": repeated,
+                "note": repeated.then_some(repeats::REPEATED_CREATE),
+            }))
         };
         reply(create.await, [])
     }

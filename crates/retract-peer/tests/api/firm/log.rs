@@ -36,7 +36,7 @@ fn the_peer_that_decides_logs_equal_calls_once_and_each_change_of_rights() {
     let ben_id = ben.get("/v1/me").ok()["token_id"].take();
     (0..4).for_each(|peer| cluster.stop(peer));
 
-    let about_doc = |line: &Value| line["doc"] == id && line["author"] != "operator";
+    let about_doc = |line: &Value| line["doc"] == id && line["author"] != "operator" && line["action"] != "createDoc";
     assert!(!lines(&cluster, [stranger].into_iter()).iter().any(about_doc), "it only passed them on");
     let mut all = lines(&cluster, 0..4);
     all.sort_by_key(|line| line["time_ms"].as_u64());
@@ -65,6 +65,7 @@ fn the_peer_that_decides_logs_equal_calls_once_and_each_change_of_rights() {
             .filter(|it| about_doc(it))
             .all(|it| it["matter"] == case.id && (it["author"] != "ben" || it["token_id"] == ben_id))
     );
+    assert!(all.iter().any(|it| it["action"] == "createDoc" && it["doc"] == id && it["author"] == "ada"));
     assert_eq!(all.iter().filter(|it| it["action"] == "setWall" && it["matter"] == case.id).count(), 3);
 }
 
