@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable
 
 from _cluster import ADA, Peer, caller_of, cluster, edit, settle, text
-from _peers import call, end, need, new, ok, token
+from _peers import call, end, need, new, ok, token, wait_for
 
 IS_SLOW = threading.Event()
 
@@ -38,7 +38,7 @@ need(call(P[2], ADA, "/docs", body)[0] == 202, "the first try is not saved in ti
 if "--control" not in sys.argv:
     need(ok(P[0], ADA, doc + "/share", {"remove": ["eve"]})["saved"], "the removal")
     need(edit(P[0], ADA, doc, "30 days", "45 days")[1].get("saved"), "the edit")
-print("the retry is saved:", ok(P[0], ADA, "/docs", body)["saved"])
+wait_for(lambda: call(P[0], ADA, "/docs", body)[0] in (201, 202), 120, "the retry gets no receipt")
 IS_SLOW.clear()
 settle(P, 90)
 copies, eve = ["/docs/" + it["id"] for it in ok(P[0], ADA, "/docs?q=Copy")["docs"]], token("eve")

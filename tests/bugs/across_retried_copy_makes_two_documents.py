@@ -3,7 +3,7 @@
 Someone edits the original between the tries. With `--control` nobody does.
 """
 
-# open: record-copy
+# open: copy-across-a-cut
 
 import sys
 

@@ -3,7 +3,7 @@
 The phrase has a raised digit, as in `m<sup>2</sup>`. With `--control` it is typed without those signs.
 """
 
-# open: record-signs
+# open: search-signs
 
 import sys
 from urllib.parse import quote
@@ -25,4 +25,5 @@ def is_missed() -> bool:
     return reply["whole"] and doc not in [it["id"] for it in reply["docs"]]
 
 
-end("a whole search does not have the document" if until(is_missed, 15, 0.5) else "")
+patience = 15 if "--control" in sys.argv else 300
+end("a whole search does not have the document" if until(is_missed, patience, 0.5) else "")

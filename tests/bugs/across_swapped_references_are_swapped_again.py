@@ -9,7 +9,7 @@ With `--control` the numbers are typed, and no references.
 import sys
 
 from _peers import call, end, need, ok, token
-from _word import ADA, Doc, P, bookmark, clause, field, word_file
+from _word import Doc, P, bookmark, clause, field, word_file
 
 BOT, OLD, NEW = token("drafter", "agent"), "Clause 1 prevails over clause 2", "Clause 2 prevails over clause 1"
 one, two = (n if "--control" in sys.argv else field(f"REF _Ref{n} \\r \\h", n) for n in "12")
