@@ -56,6 +56,17 @@ impl Chars {
         }
     }
 
+    pub fn utf8_len(&self) -> usize {
+        match self {
+            Self::Ascii(text) => text.len(),
+            Self::Latin1(units) => units.iter().map(|&unit| 1 + usize::from(unit >= 0x80)).sum(),
+            Self::Basic(units) => {
+                units.iter().map(|&unit| 1 + usize::from(unit >= 0x80) + usize::from(unit >= 0x800)).sum()
+            }
+            Self::Full(units) => units.iter().map(|unit| unit.len_utf8()).sum(),
+        }
+    }
+
     #[inline]
     pub fn get(&self, index: usize) -> char {
         match self {
@@ -171,6 +182,7 @@ mod tests {
                 let (start, mut spelt) = (rng.usize(..=all.len()), String::new());
                 chars.spell(start..chars.len(), &mut spelt);
                 assert_eq!(spelt, String::from_iter(&all[start..]), "seed {seed}");
+                assert_eq!(chars.utf8_len(), String::from_iter(&all).len(), "seed {seed}");
                 let is_narrowest = match all.iter().copied().max().unwrap_or_default() {
                     ..='\u{7f}' => matches!(chars, Chars::Ascii(_)),
                     ..='\u{ff}' => matches!(chars, Chars::Latin1(_)),

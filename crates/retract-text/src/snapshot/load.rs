@@ -13,6 +13,8 @@ use crate::{Key, RunId};
 
 struct Loader<'a> {
     from: Columns<Reader<'a>>,
+    /// In place of the column.
+    long_text: Option<LongText<'a>>,
     format: u8,
     history: History,
 }
@@ -34,14 +36,19 @@ fn holds_op(history: &History, op: Op) -> bool {
     op.seq < u32::MAX && holds(history, Ops::from(op))
 }
 
-pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Error> {
-    let mut loader = Loader { from, format, history: History::default() };
+pub(super) fn document<'a>(
+    from: Columns<Reader<'a>>,
+    long_text: Option<LongText<'a>>,
+    format: u8,
+) -> Result<Document, Error> {
+    let mut loader = Loader { from, long_text, format, history: History::default() };
     loader.tables()?;
     let chains = loader.from.tables.count()?;
     loader.history.chains.reserve_loaded(chains);
     for own in 0..chains {
         loader.chain(own as ChainIx)?;
     }
+    loader.long_text.take().map_or(Ok(()), LongText::end)?;
     loader.graph()?;
     loader.hashes()?;
     let fragments = loader.fragments()?;
@@ -85,7 +92,11 @@ impl Loader<'_> {
         let prev = if seq > 0 { Some(Op { chain: from.u32()?, seq: seq - 1 }) } else { None };
         let opens = history.runs.get(run as usize).ok_or(DAMAGED)?.chains.is_empty();
         require(prev.map_or(opens, |prev| holds_op(history, prev) && history.chain(prev.chain).run == run))?;
-        let (first_char, operations, text) = (from.u32()?, from.u32()?, self.from.text.text()?);
+        let (first_char, operations) = (from.u32()?, from.u32()?);
+        let text = match &mut self.long_text {
+            Some(long_text) => long_text.next_chain()?,
+            None => self.from.text.text()?,
+        };
         let fits = |first: u32, more: usize| first as usize + more < u32::MAX as usize;
         require(fits(seq, operations as usize) && fits(first_char, text.len()))?;
         history.add_chain(run, prev, first_char);

@@ -1,7 +1,7 @@
 //! A whole document as compressed columns: its history, the order of its slots and which of them show, so that loading
 //! replays nothing.
 //!
-//! `RTXT`, a format byte, and 8 columns. Each is its name, its length and a zstd frame with a checksum. A reader passes
+//! `RTXT`, a format byte, and 8 columns. Each is its name, its length and zstd frames with checksums. A reader passes
 //! over a name that it does not know, so a new column may hold only what follows from the others. Format 1 has its
 //! columns in a fixed order without names, three more that hold marks, and neither soft spaces nor markers.
 //! `crates/retract-text/tests` has a stored file of each format.
@@ -16,11 +16,13 @@
 
 mod load;
 mod save;
+mod text;
 
 use std::io::Read;
 
 use zstd::stream::read::Decoder;
 
+use self::text::LongText;
 use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::local::{ChainIx, Slots};
 use crate::{Document, Error};
@@ -111,10 +113,24 @@ impl Document {
         let level = if self.operations() < THOROUGH_FROM_OPERATIONS { QUICK_LEVEL } else { THOROUGH_LEVEL };
         let mut compressor = zstd::bulk::Compressor::new(level).expect("the level is valid");
         compressor.include_checksum(true).expect("zstd has checksums");
-        for (name, column) in save::columns(self).each() {
+        let mut compress = |column: &[u8]| compressor.compress(column).expect("compressing in memory cannot fail");
+        let (mut spilt_bytes, mut spilt) = (0, Vec::new());
+        let mut columns = save::columns(self, |text| {
+            spilt_bytes += text.len();
+            spilt.push(compress(text).into_boxed_slice());
+            text.clear();
+        });
+        for (name, column) in columns.each() {
+            let (before, mut frames) =
+                if name == "text" { (spilt_bytes, std::mem::take(&mut spilt)) } else { (0, Vec::new()) };
+            frames.push(compress(column).into());
+            let stored_bytes = frames.iter().map(|frame| frame.len()).sum::<usize>();
             out.bytes(name.as_bytes());
-            out.varint(column.len() as u64);
-            out.bytes(&compressor.compress(column).expect("compressing in memory cannot fail"));
+            out.varint((before + column.len()) as u64);
+            out.varint(stored_bytes as u64);
+            // With room for the other columns, so that a long text is not moved to twice its size.
+            out.reserve_exact(stored_bytes + stored_bytes / 8);
+            frames.into_iter().for_each(|frame| out.raw(&frame));
         }
         out
     }
@@ -127,7 +143,7 @@ impl Document {
             _ => return Err(DAMAGED),
         };
         let (mut columns, mut context) = (Columns::<Vec<u8>>::default(), zstd::zstd_safe::DCtx::create());
-        let mut unread: Vec<_> = columns.each().into();
+        let (mut unread, mut long_text) = (Vec::from(columns.each()), None);
         for place in 0.. {
             let name = match format {
                 1 if MARK_COLUMNS.contains(&place) => "marks",
@@ -139,6 +155,10 @@ impl Document {
             // A column that is unknown here holds only what follows from the others. Anything else needs a new format.
             let Some(index) = unread.iter().position(|(known, _)| *known == name) else { continue };
             let (_, column) = unread.remove(index);
+            if name == "text" && len > text::FRAME_BYTES as u64 {
+                long_text = Some(LongText::new(frame, len)?);
+                continue;
+            }
             column.reserve_exact((len as usize).min(LIKELY_RATIO * frame.len()));
             let read = match column.capacity() >= len as usize {
                 true => context.decompress(column, frame).ok(),
@@ -151,7 +171,7 @@ impl Document {
         if !unread.is_empty() {
             return Err(DAMAGED);
         }
-        load::document(columns.readers(), format)
+        load::document(columns.readers(), long_text, format)
     }
 }
 
@@ -160,6 +180,31 @@ mod tests {
     use super::*;
     use crate::tests::sample_history;
 
+    #[test]
+    fn a_long_text_is_saved_and_loaded_in_pieces_that_earlier_releases_read_as_one() {
+        let signature = sample_history(0).history.runs[0].opening.signature.clone();
+        let (mut document, prose) = (Document::default(), "付款 in 30 días. ".repeat(1_000_000));
+        document.create(&signature, &prose, &[], None).unwrap();
+        let mut longest = 0;
+        save::columns(&document, |text| longest = std::mem::take(text).len().max(longest));
+        assert!((1..prose.len()).contains(&longest));
+
+        let mut bytes = document.save();
+        assert_eq!(Document::load(&bytes).unwrap().text(), prose);
+        let mut reader = Reader::new(&bytes[MAGIC.len() + 1..]);
+        let mut column = || (reader.text().unwrap(), reader.varint().unwrap(), reader.bytes().unwrap());
+        let (_, len, frames) = std::iter::repeat_with(&mut column).find(|(name, ..)| *name == "text").unwrap();
+        let whole = save::columns(&document, |_| ()).text;
+        assert!(
+            zstd::bulk::decompress(frames, len as usize).unwrap() == whole
+                && zstd::decode_all(frames).unwrap() == whole
+        );
+
+        let last = frames.as_ptr_range().end.addr() - bytes.as_ptr().addr() - 1;
+        bytes[last] ^= 1;
+        assert!(Document::load(&bytes).is_err());
+    }
+
     /// The checksums would stop nearly all of these, so the columns are changed before they are compressed.
     #[test]
     fn columns_with_wrong_numbers_are_refused_or_load_without_a_panic() {
@@ -167,11 +212,12 @@ mod tests {
         for seed in 0..8 {
             let document = sample_history(seed);
             for _ in 0..1_000 {
-                let mut columns = save::columns(&document);
+                let mut columns = save::columns(&document, |_| ());
                 let (_, column) = rng.choice(columns.each()).expect("there are columns");
                 let at = rng.usize(..column.len());
                 column[at] = if rng.bool() { column[at] ^ 1 << rng.u8(..8) } else { rng.u8(..8) };
-                refused += usize::from(load::document(columns.readers(), FORMAT).and_then(|it| it.verify()).is_err());
+                refused +=
+                    usize::from(load::document(columns.readers(), None, FORMAT).and_then(|it| it.verify()).is_err());
             }
         }
         assert!(refused > 6_000, "only {refused} were refused");

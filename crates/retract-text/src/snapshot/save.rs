@@ -4,10 +4,12 @@ use super::*;
 use crate::checkout::{Form, Fragment};
 use crate::history::chain::Chain;
 
-pub(super) fn columns(document: &Document) -> Columns<Vec<u8>> {
+/// `spill` may take the text so far.
+pub(super) fn columns(document: &Document, mut spill: impl FnMut(&mut Vec<u8>)) -> Columns<Vec<u8>> {
     let mut out = Columns::default();
     out.tables(document);
     for (index, chain) in document.history.chains.iter().enumerate() {
+        text::write(chain, &mut out.text, &mut spill);
         out.chain(index as ChainIx, chain);
     }
     out.graph(document);
@@ -46,9 +48,6 @@ impl Columns<Vec<u8>> {
     }
 
     fn chain(&mut self, own: ChainIx, chain: &Chain) {
-        let mut text = String::new();
-        chain.spell(chain.numbers::<false>(), &mut text);
-        self.text.bytes(text.as_bytes());
         let out = &mut self.tables;
         out.varint(delta(chain.run, own));
         out.varint(chain.first_seq.into());
