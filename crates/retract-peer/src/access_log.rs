@@ -4,9 +4,9 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 const SYNC_EVERY: Duration = Duration::from_secs(1);
@@ -17,35 +17,34 @@ enum Order {
     Line {
         time_ms: u64,
         line: Vec<u8>,
+        _place: Arc<()>,
     },
     /// Sync now, and then drop this.
     Sync(#[expect(dead_code, reason = "dropping it is the answer")] Sender<()>),
 }
 
 pub struct AccessLog {
-    dir: PathBuf,
-    /// The thread starts with the first line.
-    orders: OnceLock<SyncSender<Order>>,
+    orders: Sender<Order>,
+    /// Each line that waits holds it.
+    places: Arc<()>,
     dropped: AtomicU64,
 }
 
 impl AccessLog {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, orders: OnceLock::new(), dropped: 0.into() }
+        let (orders, taken) = mpsc::channel();
+        let write = move || {
+            crate::priority::take_short_slices(0);
+            write_all(&dir, &taken);
+        };
+        // Later, the system may refuse a thread.
+        std::thread::Builder::new().name("access log".into()).spawn(write).expect("the system can start a thread");
+        Self { orders, places: Arc::default(), dropped: 0.into() }
     }
 
     pub fn append(&self, time_ms: u64, line: Vec<u8>) {
-        let start = || {
-            let ((orders, taken), dir) = (mpsc::sync_channel(MOST_WAITING), self.dir.clone());
-            let thread = std::thread::Builder::new().name("access log".into());
-            let write = move || {
-                crate::priority::take_short_slices(0);
-                write_all(&dir, &taken);
-            };
-            thread.spawn(write).expect("the system can start a thread");
-            orders
-        };
-        if self.orders.get_or_init(start).try_send(Order::Line { time_ms, line }).is_err() {
+        let has_room = Arc::strong_count(&self.places) <= MOST_WAITING;
+        if !has_room || self.orders.send(Order::Line { time_ms, line, _place: self.places.clone() }).is_err() {
             let lines = self.dropped.fetch_add(1, Ordering::Relaxed) + 1;
             lines
                 .is_power_of_two()
@@ -56,7 +55,7 @@ impl AccessLog {
     /// Waits a moment for all lines to be on the disk.
     pub fn sync(&self) {
         let (synced, wait) = mpsc::channel();
-        if self.orders.get().is_some_and(|orders| orders.try_send(Order::Sync(synced)).is_ok()) {
+        if self.orders.send(Order::Sync(synced)).is_ok() {
             wait.recv_timeout(SYNC_EVERY).ok();
         }
     }
@@ -83,7 +82,7 @@ fn write_all(dir: &Path, orders: &Receiver<Order>) {
             None => orders.recv().map_err(RecvTimeoutError::from),
         };
         let mut carry_out = || {
-            let Ok(Order::Line { time_ms, line }) = &order else {
+            let Ok(Order::Line { time_ms, line, .. }) = &order else {
                 return unsynced.take().map_or(Ok(()), |(file, ..)| file.sync_data());
             };
             let day =

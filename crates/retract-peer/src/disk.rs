@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
-use retract_store::{Completion, Finished, Folder, Job, Request, Store};
+use retract_store::{Completion, Finished, Folder, Job, Jobs, Request, Store};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// How often a job that cannot open or name a file tries again, and after how many tries the node is told.
@@ -52,7 +52,7 @@ impl Disk {
             }),
             spawn("bulk", move || {
                 crate::priority::yield_to_typing();
-                waiting_jobs.into_iter().try_for_each(|job| see_through(job, &folder, &results));
+                run_jobs(&waiting_jobs, &folder, &results);
             }),
         ];
         (Self { work, usual_us, threads: threads.into() }, completed)
@@ -77,13 +77,12 @@ impl Disk {
     pub fn stop(&self) {
         self.work.send(Work::Stop).ok();
         let threads = std::mem::take(&mut *self.threads.lock().expect("no holder of the lock panics"));
-        let (waiter, stopped) = mpsc::channel();
-        spawn("stop", move || {
-            threads.into_iter().for_each(|thread| _ = thread.join());
-            waiter.send(()).ok();
-        });
-        if stopped.recv_timeout(STOP_WITHIN).is_err() {
-            tracing::warn!("the disk does not answer; stopping without it");
+        let began = Instant::now();
+        while !threads.iter().all(JoinHandle::is_finished) {
+            if began.elapsed() >= STOP_WITHIN {
+                return tracing::warn!("the disk does not answer; stopping without it");
+            }
+            thread::sleep(Duration::from_millis(1));
         }
     }
 }
@@ -92,23 +91,24 @@ fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("the system can start a thread")
 }
 
-/// Waits out any obstacle, since jobs run in order. Gives `None` if it is still there when the store has stopped.
-fn see_through(mut job: Job, folder: &Folder, results: &mpsc::Sender<Work>) -> Option<()> {
-    let mut tries = 0;
-    let finished = loop {
-        let blocked = match job.attempt(folder) {
-            Ok(finished) => break finished,
-            Err(blocked) => blocked,
+/// Ends when the store has stopped.
+fn run_jobs(arrivals: &mpsc::Receiver<Job>, folder: &Folder, results: &mpsc::Sender<Work>) -> Option<()> {
+    let (mut jobs, mut tries) = (Jobs::default(), 0);
+    loop {
+        if jobs.is_empty() {
+            jobs.push(arrivals.recv().ok()?);
+        }
+        let Some(obstacle) = jobs.run(folder, |finished| _ = results.send(Work::Finished(finished))) else {
+            tries = 0;
+            continue;
         };
         tries += 1;
         if tries > QUIET_TRIES {
-            results.send(Work::Finished(blocked.report())).ok()?;
+            results.send(Work::Finished(obstacle)).ok()?;
         }
         thread::sleep(RETRY);
-        job = *blocked.job;
-    };
-    results.send(Work::Finished(finished)).ok();
-    Some(())
+        arrivals.try_iter().for_each(|job| jobs.push(job));
+    }
 }
 
 fn commit_until_stopped(

@@ -23,6 +23,7 @@ mod rhythm;
 mod search;
 mod shell;
 mod sign_in;
+mod workers;
 
 pub use allowance::usual_memory_budget;
 pub use clock::now_ms;

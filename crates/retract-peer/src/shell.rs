@@ -1,8 +1,7 @@
 //! What a running peer has around its service, and lends to it: links, disk, threads and tasks.
 
 use std::ops::Deref;
-use std::panic::resume_unwind;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::Request;
@@ -11,9 +10,7 @@ use bytes::Bytes;
 use retract_service::live::Socket;
 use retract_service::{Core, Failure, ForwardError, Host, Index, Repeat, Response, Share, Task};
 use retract_sync::{Action, Hindrance, Node, PeerId};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
-use tokio::task::JoinHandle;
 
 use crate::access_log::AccessLog;
 use crate::clock::{Clock, random};
@@ -93,13 +90,7 @@ impl Host for Tokio {
     }
 
     fn off_loop(&self, share: Share, work: Box<dyn FnOnce() + Send>) -> Task {
-        static EQUAL: LazyLock<Runtime> = LazyLock::new(|| urgent_threads(0));
-        static HALF: LazyLock<Runtime> = LazyLock::new(|| urgent_threads(3));
-        Box::pin(finish(match share {
-            Share::Equal => EQUAL.spawn_blocking(work),
-            Share::Half => HALF.spawn_blocking(work),
-            Share::Tenth => tokio::task::spawn_blocking(work),
-        }))
+        Box::pin(crate::workers::run(share, work))
     }
 
     fn workers(&self) -> usize {
@@ -166,21 +157,5 @@ impl Host for Tokio {
     fn accept(&self, core: &Core, request: &Parts) -> Result<(Response, Task<Option<Socket>>), Failure> {
         let ((upgrade, accepted), core) = (socket::accept(request)?, core.clone());
         Ok((accepted.map(payload), Box::pin(async move { Some(socket::open(upgrade.await.ok()?, core.rooms())) })))
-    }
-}
-
-/// Only its blocking threads are used. They are `nicer` than the event loops by less than a worker, whose priority cannot rise again.
-fn urgent_threads(nicer: i32) -> Runtime {
-    let mut threads = Builder::new_current_thread();
-    threads.thread_name("urgent").on_thread_start(move || crate::priority::take_short_slices(nicer));
-    threads.build().expect("the system can start a runtime")
-}
-
-async fn finish(job: JoinHandle<()>) {
-    match job.await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(()) => {}
-        Err(Ok(panic)) => resume_unwind(panic),
-        // Cancelled, so the runtime is stopping and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
     }
 }

@@ -15,7 +15,11 @@ pub trait Disk: Clone {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Self::File>;
+    /// For reading, which a disk that has turned read-only still allows.
     fn open(&self, name: &str) -> io::Result<Self::File>;
+    fn open_to_write(&self, name: &str) -> io::Result<Self::File> {
+        self.open(name)
+    }
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Gives a file a second name, unless that is taken.
     fn link(&self, from: &str, to: &str) -> io::Result<()>;
@@ -117,7 +121,11 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
-        at_path(&self.path.join(name), |path| File::options().read(true).write(self.lock.is_some()).open(path))
+        at_path(&self.path.join(name), |path| File::open(path))
+    }
+
+    fn open_to_write(&self, name: &str) -> io::Result<File> {
+        at_path(&self.writable(name)?, |path| File::options().read(true).write(true).open(path))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -1,7 +1,9 @@
 //! The slow work that runs beside the commits: reading documents, and writing and removing whole files.
 //!
-//! Jobs run in order. That is what lets a load read files which a later job removes.
+//! Jobs run in order. That is what lets a load read files which a later job removes. Only past one that is blocked do loads
+//! go on: they name no file that has yet to be written, or that an earlier job removes.
 
+use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -89,6 +91,8 @@ pub(crate) enum Outcome {
     Segment,
     Nothing,
     Blocked(String),
+    /// Of a load that has passed a job which is blocked.
+    Overtaking(Box<Outcome>),
 }
 
 #[derive(Debug)]
@@ -122,7 +126,51 @@ impl Blocked {
     }
 }
 
+/// The jobs that have been handed out, for a caller who waits out obstacles.
+#[derive(Debug, Default)]
+pub struct Jobs(VecDeque<Job>);
+
+impl Jobs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn push(&mut self, job: Job) {
+        self.0.push_back(job);
+    }
+
+    /// Runs all that can be. If one is blocked, gives its [report](Blocked::report), and has to be called again.
+    pub fn run(&mut self, disk: &impl Disk, mut finish: impl FnMut(Finished)) -> Option<Finished> {
+        let blocked = loop {
+            match self.0.pop_front()?.attempt(disk) {
+                Ok(finished) => finish(finished),
+                Err(blocked) => break blocked,
+            }
+        };
+        // A disk that has turned read-only stays so, and its documents have to be handed on.
+        let (report, mut may_pass) = (blocked.report(), !blocked.job.is_load());
+        for job in std::mem::replace(&mut self.0, [*blocked.job].into()) {
+            if !(may_pass && job.is_load()) {
+                self.0.push_back(job);
+                continue;
+            }
+            match job.attempt(disk) {
+                Ok(Finished(outcome)) => finish(Finished(outcome.map(|it| Outcome::Overtaking(it.into())))),
+                Err(blocked) => {
+                    self.0.push_back(*blocked.job);
+                    may_pass = false;
+                }
+            }
+        }
+        Some(report)
+    }
+}
+
 impl Job {
+    fn is_load(&self) -> bool {
+        matches!(self.work, Work::Load(_))
+    }
+
     pub fn attempt<D: Disk>(self, disk: &D) -> Result<Finished, Blocked> {
         match self.perform(disk) {
             Err(cause) if is_obstacle(&cause) => Err(Blocked { job: Box::new(self), cause }),

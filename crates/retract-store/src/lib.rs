@@ -37,7 +37,7 @@ pub use backup::{
 };
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{LacksSome, Problem, Verified, operations_with, receive_in_any_order, verify, verify_with_summaries};
-pub use job::{Blocked, Finished, Job};
+pub use job::{Blocked, Finished, Job, Jobs};
 pub use memory::MemoryDisk;
 pub use memos::MemoName;
 pub use messages::*;

@@ -45,7 +45,7 @@ impl<F: DiskFile> Log<F> {
             End::Nowhere => 0,
             End::Commit(start, end) => return Self::resume(disk, start, end, unlisted, segment_bytes),
             End::Damaged(offset) => {
-                segments().try_for_each(|number| disk.open(&Name::Segment(number).to_string())?.sync())?;
+                segments().try_for_each(|number| disk.open_to_write(&Name::Segment(number).to_string())?.sync())?;
                 offset
             }
         };
@@ -70,7 +70,7 @@ impl<F: DiskFile> Log<F> {
         unlisted: &[Witnessed],
         segment_bytes: u64,
     ) -> io::Result<Self> {
-        let file = disk.open(&Name::Segment(end.segment).to_string())?;
+        let file = disk.open_to_write(&Name::Segment(end.segment).to_string())?;
         let mut commit = vec![0; (end.offset - last_commit.offset) as usize];
         patiently(|| file.read(last_commit.offset, &mut commit))?;
         file.write(0, &files::header(files::VERSION))?;
@@ -84,7 +84,7 @@ impl<F: DiskFile> Log<F> {
 
     /// Starts on an empty segment, after one that ended at `previous_end`.
     pub fn begin(disk: &impl Disk<File = F>, segment: u64, previous_end: u64, segment_bytes: u64) -> io::Result<Self> {
-        let file = disk.open(&Name::Segment(segment).to_string())?;
+        let file = disk.open_to_write(&Name::Segment(segment).to_string())?;
         let durable = Place { segment, offset: files::HEADER_BYTES as u64 };
         let witness = Witness::open(disk, segment, segment_bytes)?;
         Ok(Log { file, witness, durable, buffer: Vec::new(), begin: Some(previous_end) })

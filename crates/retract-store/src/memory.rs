@@ -44,6 +44,7 @@ struct State {
     fails_after: Option<u64>,
     full: bool,
     blocked: bool,
+    is_read_only: bool,
     lacks_links: bool,
     durable_state: Rc<()>,
     syncs: u64,
@@ -127,6 +128,11 @@ impl MemoryDisk {
         self.0.borrow_mut().blocked = blocked;
     }
 
+    /// Then no file can be made, as after a remount. Open files still work.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.0.borrow_mut().is_read_only = is_read_only;
+    }
+
     /// Makes it a file system without hard links, such as exFAT.
     pub fn refuse_links(&self) {
         self.0.borrow_mut().lacks_links = true;
@@ -182,6 +188,9 @@ impl Disk for MemoryDisk {
 
     fn create(&self, name: &str) -> io::Result<MemoryFile> {
         self.check_unblocked()?;
+        if self.0.borrow().is_read_only {
+            return Err(obstacle(io::ErrorKind::ReadOnlyFilesystem, "simulated read-only disk".into()));
+        }
         self.change_names(None, Some((name, Shared::default())))?;
         self.open(name)
     }

@@ -245,14 +245,23 @@ impl<D: Disk> Store<D> {
 
     /// Does no I/O. The answer, if there is one, comes from the next commit.
     pub fn finish(&mut self, finished: Finished) {
-        let was_blocked = std::mem::replace(&mut self.blocked, matches!(finished.0, Ok(Outcome::Blocked(_))));
+        let is_blocked = match finished.0 {
+            Ok(Outcome::Overtaking(_)) => self.blocked,
+            ref outcome => matches!(outcome, Ok(Outcome::Blocked(_))),
+        };
+        let was_blocked = std::mem::replace(&mut self.blocked, is_blocked);
         if was_blocked && !self.blocked && self.failure.is_none() && finished.0.is_ok() {
             self.answers.push(Completion::Unblocked);
         }
-        match finished.0 {
+        self.take_outcome(finished.0, was_blocked);
+    }
+
+    fn take_outcome(&mut self, outcome: io::Result<Outcome>, was_blocked: bool) {
+        match outcome {
+            Ok(Outcome::Overtaking(outcome)) => self.take_outcome(Ok(*outcome), was_blocked),
             Ok(Outcome::Damaged { answer, places }) => {
                 self.note_met(places);
-                self.finish(Finished(Ok(Outcome::Answer(answer))));
+                self.take_outcome(Ok(Outcome::Answer(answer)), was_blocked);
             }
             Ok(Outcome::Answer(Completion::BlobStored { name })) if name == Met::BLOB => {}
             Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),

@@ -112,7 +112,7 @@ impl<F: DiskFile> Witness<F> {
     /// Writes again what is there, since its fsync may never have run, or may have failed.
     pub fn open(disk: &impl Disk<File = F>, segment: u64, segment_bytes: u64) -> io::Result<Self> {
         let name = Name::Witness(segment).to_string();
-        let file = match patiently(|| disk.open(&name)) {
+        let file = match patiently(|| disk.open_to_write(&name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(&name)?,
             opened => opened?,
         };

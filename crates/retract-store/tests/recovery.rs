@@ -1,8 +1,8 @@
 //! The recovery table, row by row, and then over every byte of a small log.
 
 use retract_store::{
-    Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, LOST_LOG, MemoryDisk, Options, Recovered, Request,
-    Store, Stored, for_each_document,
+    Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, Jobs, LOST_LOG, MemoryDisk, Options, Recovered,
+    Request, Store, Stored, for_each_document,
 };
 
 const A: DocKey = [0xa; 16];
@@ -529,6 +529,38 @@ fn a_file_that_cannot_be_opened_is_waited_for_and_is_neither_damage_nor_a_failur
         assert_eq!(peer.commit(&[(A, "two")]), [Completion::Durable { through: 2 }]);
         assert_eq!(peer.restart().read(A), "one two");
     }
+}
+
+#[test]
+fn loads_pass_a_write_that_a_read_only_disk_holds_up() {
+    let (mut peer, mut jobs) = (Peer::new(), Jobs::default());
+    peer.commit(&[(A, "one")]);
+    peer.disk.set_read_only(true);
+    let mut ask = |peer: &mut Peer, request: Option<Request>| {
+        request.into_iter().for_each(|request| peer.store.submit(request));
+        peer.store.commit();
+        std::iter::from_fn(|| peer.store.poll_job()).for_each(|job| jobs.push(job));
+        let obstacle = jobs.run(&peer.disk, |finished| peer.store.finish(finished));
+        obstacle.into_iter().for_each(|report| peer.store.finish(report));
+        peer.store.commit()
+    };
+    let snapshot = Request::Snapshot { doc: A, through: 1, bytes: "ONE".into(), summary: vec![1] };
+    assert!(matches!(ask(&mut peer, Some(snapshot))[..], [Completion::Blocked { .. }]));
+    let loaded = ask(&mut peer, Some(Request::Load { doc: A }));
+    assert!(matches!(&loaded[..], [Completion::Loaded { stored, .. }] if stored.changes == [b"one"]), "{loaded:?}");
+
+    peer.disk.set_read_only(false);
+    assert!(matches!(ask(&mut peer, None)[..], [Completion::Unblocked, Completion::SnapshotStored { .. }]));
+    assert_eq!(peer.restart().read(A), "ONE");
+}
+
+#[test]
+fn a_real_folder_asks_for_no_right_to_write_what_it_reads() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(path.path()).unwrap();
+    folder.create("file").unwrap();
+    assert!(folder.open("file").unwrap().write(0, b"x").is_err());
+    folder.open_to_write("file").unwrap().write(0, b"x").unwrap();
 }
 
 #[test]
