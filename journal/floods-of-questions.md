@@ -36,6 +36,20 @@ cannot travel. Each hop then supposes 6 s, and an ID is remembered for 36.
 
 The same 48 servers, on a debug build, answer all 1,440 calls and are idle afterwards.
 
+In the simulator, a hundred programs ask 6,000 to 8,000 questions of all four kinds within a second. A step is a question that arrives, a try to answer
+one, or an answer that is taken or passed on.
+
+| Servers | Answered; the rest got 429 | Last reply | Steps on each server | Steps 5 s later |
+| --: | --: | --: | --: | --: |
+| 3 | 4,099 | 2.2 s | 11,804 | 0 |
+| 13 | 4,165 | 2.2 s | 27,333 | 0 |
+| 66 | 3,843 | 2.2 s | 36,036 | 0 |
+| 200 | 4,130 | 2.6 s | 45,175 | 0 |
+
+The simulator charges no time for those steps, so it shows the budget and not the window. The two large sizes take minutes, and run with `--ignored`.
+There the cluster's idle traffic was 2.3 times as much afterwards as before, so the story now counts it for each link: asking about an ID dials its
+likely holders, and such links stay for a while.
+
 ## A wrong guess
 
 A status that waits for the next roll call was first given its full patience from the start of that call. Its asker's deadline could

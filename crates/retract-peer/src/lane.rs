@@ -1,4 +1,4 @@
-//! Starts and stops one lane: its event-loop thread, its disk's threads, and workers on demand.
+//! Starts and stops one lane: its event-loop thread, its disk's threads, and its workers.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -25,7 +25,7 @@ use crate::priority::{take_own_core, use_any_core, yield_to_typing};
 use crate::rhythm::Rhythm;
 use crate::search::Words;
 use crate::shell::{Shared, Tokio};
-use crate::{Config, Shell, driver, net, news};
+use crate::{Config, Shell, driver, net, news, workers};
 
 /// Tasks that run before the loop looks at its sockets again, if that many are ready. Enough for all of a busy turn,
 /// which the runtime's 61 would cut into pieces with a commit each.
@@ -68,16 +68,17 @@ impl Thread {
             roaming::settle_in(lane);
             let rhythm = Arc::new(Rhythm::new(Instant::now()));
             let (resting, waking) = (rhythm.clone(), rhythm.clone());
-            let runtime = tokio::runtime::Builder::new_current_thread()
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder
                 .enable_all()
                 .event_interval(TURN_POLLS)
                 .global_queue_interval(VISITOR_POLLS)
                 .on_thread_park(move || resting.rest())
                 .on_thread_unpark(move || waking.wake())
                 .thread_name("worker")
-                .on_thread_start(yield_to_typing)
-                .build();
-            let runtime = runtime.expect("the system can start a runtime");
+                .on_thread_start(yield_to_typing);
+            let runtime = workers::with_standing_threads(&mut builder);
+            workers::start_urgent_threads();
             runtime.block_on(body(rhythm, stopped));
             runtime.shutdown_timeout(WORKERS_WAIT);
         });

@@ -15,7 +15,7 @@ use super::{Api, views};
 
 /// How long a question to the whole cluster waits for a silent peer.
 const SURVEY_WAIT_MS: u64 = 2_000;
-/// Each peer answers such a question, so its asker pays by the size of the cluster.
+/// Each server answers such a question, and no laptop does.
 const SURVEY_COST_PER_PEER: Duration = Duration::from_micros(200);
 const MAX_AT_RISK: usize = 100;
 
@@ -39,7 +39,7 @@ pub(super) async fn me(api: Api, Caller(claims, ..): Caller) -> Result<Reply<Me>
 }
 
 pub(super) fn charge_survey(api: &Api, caller: &Caller) {
-    api.pace.account(caller).pay(SURVEY_COST_PER_PEER * api.core.peek(|node| node.members().count() as u32));
+    api.pace.account(caller).pay(SURVEY_COST_PER_PEER * api.core.peek(|node| node.servers().len() as u32));
 }
 
 pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {

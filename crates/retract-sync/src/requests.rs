@@ -91,7 +91,7 @@ impl Node {
         self.requests.issued += 1;
         let (ticket, deadline) = (Ticket(self.requests.issued), now.steady_ms.saturating_add(wait_ms));
         match need {
-            _ if self.requests.waiting.len() + self.agenda.saving.waits.len() >= MAX_WAITING => {
+            _ if self.waiting_requests() >= MAX_WAITING => {
                 self.finish(ticket, Err(Error::Busy("too many requests are waiting")));
             }
             Need::Saved { doc, change } if self.loaded(doc).is_some() && self.holds(doc, &change.into()) => {
@@ -119,6 +119,10 @@ impl Node {
             }
         }
         ticket
+    }
+
+    pub fn waiting_requests(&self) -> usize {
+        self.requests.waiting.len() + self.agenda.saving.waits.len()
     }
 
     /// Drops a request that nobody waits for any more, if it has yet to take its last step. Says whether it did, and then

@@ -39,8 +39,16 @@ pub enum Answer {
 pub struct Unsaved {
     pub n: u64,
     pub change: ChangeId,
-    /// The question to the node. None once the change is saved, and only waits for those before it.
-    pub ticket: Option<Ticket>,
+    pub saving: Saving,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Saving {
+    /// The node is asked once the requests before it are saved.
+    Unasked,
+    Asked(Ticket),
+    /// It only waits for those before it.
+    Saved,
 }
 
 impl Client {
@@ -105,7 +113,7 @@ impl Client {
 
     /// Confirms the oldest requests, as far as they are saved.
     pub fn confirm(&mut self) {
-        let saved = std::iter::from_fn(|| self.unsaved.pop_front_if(|first| first.ticket.is_none())).last();
+        let saved = std::iter::from_fn(|| self.unsaved.pop_front_if(|first| first.saving == Saving::Saved)).last();
         match saved {
             Some(Unsaved { n, .. }) if self.answers.is_empty() => self.outbox.saved(n),
             Some(Unsaved { n, .. }) => self.answers.push_back(Answer::Saved { n }),

@@ -11,8 +11,6 @@ use super::post::Post;
 
 /// A feed that holds so much has its round at once, and a buffer that has grown past it is given back.
 const FULL_BYTES: usize = 32 << 10;
-/// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
-const CROWD: usize = 12;
 
 pub struct Feed {
     pub dialect: Dialect,
@@ -66,9 +64,9 @@ impl Feed {
         state.version = self.sparse.then(|| (state.lines.len(), version.clone()));
         state.lines.extend([if self.sparse { digest } else { version }, fields]);
         if !was_full && state.lines.len() >= FULL_BYTES {
-            post.book_round(self, None, false);
+            post.book_round(self, None, 0);
         } else if !state.is_booked {
-            post.book_round(self, Some(state.last_round_ms), state.readers.len() >= CROWD);
+            post.book_round(self, Some(state.last_round_ms), state.readers.len());
         }
         state.is_booked = true;
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::feed::Feed;
 use super::outbox::Outbox;
-use super::pacer::Pacer;
+use super::pacer::{Hold, Pacer};
 use crate::{Clock, Task};
 
 /// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
@@ -18,6 +18,11 @@ const ECHO_WAIT_MS: u64 = 10;
 /// A typist's cursor is sent in the pauses between keys. So it waits this many holds for the next key's frame, up to a limit.
 const CURSOR_HOLDS: u64 = 100;
 const LONGEST_CURSOR_WAIT_MS: u64 = 400;
+/// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
+const CROWD: usize = 12;
+/// Past so many, a document's rounds are far enough apart to take about a quarter of the loop at most.
+const THRONG: usize = 500;
+const FRAMES_PER_MS: usize = 20;
 
 /// How soon a line has to leave. A frame leaves with its most urgent line.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,10 +96,10 @@ impl Post {
     }
 
     /// Books a feed's round for one hold after its last, or without that for now.
-    pub fn book_round(&self, feed: &Arc<Feed>, last_ms: Option<u64>, is_crowded: bool) {
+    pub fn book_round(&self, feed: &Arc<Feed>, last_ms: Option<u64>, readers: usize) {
         let (now_ms, mut state) = (self.now_ms(), self.state());
         let hold = state.pacer.hold(now_ms);
-        let due_ms = last_ms.map_or(now_ms, |ms| ms + if is_crowded { hold.crowded_ms } else { hold.usual_ms });
+        let due_ms = last_ms.map_or(now_ms, |ms| ms + round_gap_ms(hold, readers));
         state.list(Due::Round(Arc::downgrade(feed)), due_ms, now_ms);
     }
 
@@ -162,6 +167,11 @@ impl Post {
     }
 }
 
+fn round_gap_ms(hold: Hold, readers: usize) -> u64 {
+    let gap_ms = if readers >= CROWD { hold.crowded_ms } else { hold.usual_ms };
+    gap_ms.max((readers.saturating_sub(THRONG) / FRAMES_PER_MS) as u64)
+}
+
 fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 {
     match urgency {
         // Most of these bookings are overtaken, so they share few alarms.
@@ -177,6 +187,15 @@ fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_document_gets_no_more_frames_for_having_ever_more_sockets() {
+        let hold = Hold { usual_ms: 5, crowded_ms: 8 };
+        assert_eq!([1, CROWD, THRONG].map(|readers| round_gap_ms(hold, readers)), [5, 8, 8]);
+        for readers in [2_000, 7_000, 16_000] {
+            assert!(readers * 1_000 / round_gap_ms(hold, readers as usize) < 30_000);
+        }
+    }
 
     #[test]
     fn only_a_busy_socket_of_a_busy_peer_waits() {

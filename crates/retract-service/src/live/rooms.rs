@@ -9,11 +9,11 @@ use std::time::Duration;
 use retract_api::live::{Attributes, PeerMessage};
 use retract_api::{Code, limits};
 use retract_sync::{Changed, Deed, DocId, Need, Node, Outcome, Ticket, Time};
-use retract_text::{Document, RunId, Version};
+use retract_text::{ChangeId, Document, RunId, Version};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::client::{Answer, Client, Unsaved};
+use super::client::{Answer, Client, Saving, Unsaved};
 use super::feed::Feed;
 use super::lines;
 use super::outbox::Outbox;
@@ -28,6 +28,11 @@ use crate::views;
 const SHARED_BYTES: usize = 256 << 10;
 /// Encoding a large change leaves no more than this behind.
 const SCRATCH_BYTES: usize = 16 << 10;
+
+/// When a document's edits have been unsaved for so long, a client with so many gets no waiting request for each further one. So a
+/// peer that is cut off takes typing for any time.
+const STALLED_MS: u64 = 2_000;
+const FEW_UNSAVED: usize = 8;
 
 pub struct Rooms {
     /// Locked only while the node is, or alone.
@@ -132,17 +137,18 @@ impl Rooms {
             return;
         };
         let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(&outbox)) else { return };
-        let Some(request) = client.unsaved.iter_mut().find(|request| request.ticket == Some(ticket)) else { return };
+        let Some(request) = client.unsaved.iter_mut().find(|it| it.saving == Saving::Asked(ticket)) else { return };
+        let mut ask =
+            |request: &mut Unsaved| saving.extend([(ask(node, now, doc, request), (doc, Arc::downgrade(&outbox)))]);
         match result {
             Ok(Outcome::Saved(true)) => {
-                request.ticket = None;
+                request.saving = Saving::Saved;
                 client.confirm();
+                if client.unsaved.front().is_some_and(|first| first.saving == Saving::Unasked) {
+                    client.unsaved.iter_mut().filter(|it| it.saving == Saving::Unasked).for_each(ask);
+                }
             }
-            Ok(_) => {
-                let ticket = node.request(now, Need::Saved { doc, change: request.change }, limits::WAIT_MS);
-                request.ticket = Some(ticket);
-                saving.insert(ticket, (doc, Arc::downgrade(&outbox)));
-            }
+            Ok(_) => ask(request),
             Err(error) => outbox.fail(error.into()),
         }
     }
@@ -270,11 +276,26 @@ impl Rooms {
     }
 
     /// Has the client told, in order, as these requests become saved. Returns how many confirmations it is owed.
-    pub(super) fn confirm(&self, doc: DocId, outbox: &Arc<Outbox>, requests: impl Iterator<Item = Unsaved>) -> usize {
+    pub(super) fn confirm(
+        &self,
+        (node, now): (&mut Node, Time),
+        doc: DocId,
+        outbox: &Arc<Outbox>,
+        requests: impl Iterator<Item = Unsaved>,
+    ) -> usize {
         let State { rooms, saving, .. } = &mut *self.state();
         let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return 0 };
-        for request in requests {
-            saving.extend(request.ticket.map(|ticket| (ticket, (doc, Arc::downgrade(outbox)))));
+        for mut request in requests {
+            let is_stalled = client.unsaved.len() >= FEW_UNSAVED && node.unsaved_ms(now, doc) >= STALLED_MS;
+            if is_stalled {
+                // A change is saved only with all its ancestors.
+                let (new, is_unasked) = (request.change.into(), |last: &Unsaved| last.saving == Saving::Unasked);
+                let mut builds_on =
+                    |last: ChangeId| node.read(now, doc, |it| it.includes(&new, &last.into())) == Ok(Ok(true));
+                client.unsaved.pop_back_if(|last| is_unasked(last) && builds_on(last.change));
+            } else if request.saving == Saving::Unasked {
+                saving.insert(ask(node, now, doc, &mut request), (doc, Arc::downgrade(outbox)));
+            }
             client.unsaved.push_back(request);
         }
         client.confirm();
@@ -295,6 +316,12 @@ impl Rooms {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
     }
+}
+
+fn ask(node: &mut Node, now: Time, doc: DocId, request: &mut Unsaved) -> Ticket {
+    let ticket = node.request(now, Need::Saved { doc, change: request.change }, limits::WAIT_MS);
+    request.saving = Saving::Asked(ticket);
+    ticket
 }
 
 fn check_all(node: &Node, doc: DocId, clients: &[Client]) {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::poll_immediate;
+use retract_api::Code;
 use retract_api::live::{
     self, ClientMessage, Cursor, Hello, LiveEdit, LiveStep, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
 };
-use retract_api::{Code, limits};
 use retract_sync::{Deed, EditRequest, Need, Node, Time, Writer};
 use retract_text::{ChangeId, Document, OwnUndo, RunId, Step, Version};
 
-use super::client::{Answer, Client, Unsaved};
+use super::client::{Answer, Client, Saving, Unsaved};
 use super::lines::Dialect;
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
@@ -29,6 +29,9 @@ use crate::{edits, files, runs, views, write};
 const MAX_UNSAVED: usize = 100_000;
 /// Messages taken in one turn of the event loop, if they fit in a [`SLICE`].
 const TURN: usize = 64;
+/// Every replica writes a cursor to all its clients. So one that follows another sooner than a hand can costs its author so much.
+const CURSOR_GAP: Duration = Duration::from_millis(10);
+const HASTY_CURSOR_COST: Duration = Duration::from_millis(5);
 /// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
 const OPEN_WAIT_MS: u64 = 300;
 /// How long a refused connection stays for its last edits to be saved.
@@ -56,6 +59,9 @@ pub struct Session {
     /// Names this connection in presence messages.
     name: String,
     shows_cursor: bool,
+    /// Its latest cursor, if no other message has followed. The next would replace it.
+    next_cursor: Option<Option<Cursor>>,
+    shown: Duration,
     /// Given if the client asked for exact answers.
     exact: Option<Dialect>,
     run: Option<RunId>,
@@ -133,6 +139,8 @@ impl Session {
             writer,
             name,
             shows_cursor: false,
+            next_cursor: None,
+            shown: Duration::ZERO,
             exact: (hello.exact && !hello.write_only).then(|| Dialect::of(&hello)),
             run: None,
             resumed: None,
@@ -212,6 +220,7 @@ impl Session {
                 break;
             }
         }
+        self.show_next_cursor();
         while self.confirm() >= MAX_UNSAVED {
             self.handle.api.core.clock().sleep(Duration::from_millis(PULSE_MS)).await;
         }
@@ -221,23 +230,20 @@ impl Session {
     /// Asks for word of the saving of this turn's requests. Returns how many the client is still waiting for.
     fn confirm(&mut self) -> usize {
         let (core, doc) = (&self.handle.api.core, self.handle.doc);
-        core.with(|node, now| {
-            let ask = |(n, change)| Unsaved {
-                n,
-                change,
-                ticket: Some(node.request(now, Need::Saved { doc, change }, limits::WAIT_MS)),
-            };
-            core.rooms().confirm(doc, &self.outbox, self.written.drain(..).map(ask))
-        })
+        let requests = self.written.drain(..).map(|(n, change)| Unsaved { n, change, saving: Saving::Unasked });
+        core.with(|node, now| core.rooms().confirm((node, now), doc, &self.outbox, requests))
     }
 
     async fn take(&mut self, message: ClientMessage) -> Result<()> {
+        if !matches!(message, ClientMessage::Cursor(_)) {
+            self.show_next_cursor();
+        }
         let (n, result) = match message {
             ClientMessage::Edit(edit) => (edit.n, self.edit(&edit).await),
             ClientMessage::Undo(undo) => (undo.n, Box::pin(self.undo(&undo)).await),
             ClientMessage::Open(open) => (open.n, Box::pin(self.open(&open)).await),
             ClientMessage::Cursor(cursor) => {
-                self.show(cursor);
+                self.next_cursor = Some(cursor);
                 return Ok(());
             }
             ClientMessage::Ping {} => {
@@ -269,8 +275,9 @@ impl Session {
         (self.run, self.resumed) = (Some(opening.run), None);
         self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
         if is_saved && self.written.is_empty() {
-            let saved = Unsaved { n: open.n, change: opening, ticket: None };
-            handle.api.core.rooms().confirm(handle.doc, &self.outbox, [saved].into_iter());
+            let saved = Unsaved { n: open.n, change: opening, saving: Saving::Saved };
+            let core = &handle.api.core;
+            core.drive(|node, now| core.rooms().confirm((node, now), handle.doc, &self.outbox, [saved].into_iter()));
         } else {
             self.written.push((open.n, opening));
         }
@@ -409,6 +416,15 @@ impl Session {
 
     fn say(&self, message: &PeerMessage) {
         self.handle.api.core.rooms().answer(self.handle.doc, &self.outbox, Answer::Line(lines::line(message)));
+    }
+
+    fn show_next_cursor(&mut self) {
+        let Some(cursor) = self.next_cursor.take() else { return };
+        let (api, now) = (&self.handle.api, self.handle.api.core.clock().elapsed());
+        if now < std::mem::replace(&mut self.shown, now) + CURSOR_GAP {
+            api.pace.account(&self.handle.caller).pay(HASTY_CURSOR_COST);
+        }
+        self.show(cursor);
     }
 
     fn show(&mut self, cursor: Option<Cursor>) {

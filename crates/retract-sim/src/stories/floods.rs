@@ -1,4 +1,4 @@
-//! More questions to all servers than a cluster can answer. Work is counted, as the steps that a server takes for them.
+//! More questions to all servers than a cluster can answer, and more cursors than anyone can read. Work is counted in steps and bytes.
 
 use std::cell::Cell;
 
@@ -9,8 +9,9 @@ use retract_store::Options;
 use retract_sync::{Counters, DocId, Tuning};
 use serde_json::{Value, json};
 
-use super::{TERMS, create, pass, play_on, setup};
+use super::{TERMS, add_machine, create, pass, play, play_on, setup, terms};
 use crate::calls::{Client, Failed, Request};
+use crate::live::Editor;
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
 
@@ -18,12 +19,14 @@ fn total(sim: &Sim, of: fn(Counters) -> u64) -> u64 {
     sim.world().peers.iter().filter_map(|peer| peer.peek(|node| of(node.counters()))).sum()
 }
 
-/// The steps for questions, and the bytes sent, in the next two seconds.
+/// The steps for questions, and the bytes sent on each link, in the next two seconds. A link that was dialled to ask about
+/// an ID stays for a while, with its heartbeats.
 async fn work(sim: &Sim) -> [u64; 2] {
     let read = || [total(sim, |it| it.survey_steps), total(sim, |it| it.bytes_sent)];
     let before = read();
     pass(sim, 2).await;
-    [0, 1].map(|which| read()[which] - before[which])
+    let links = sim.world().peers.iter().filter_map(|peer| peer.peek(|node| node.status().links)).sum::<u64>();
+    [read()[0] - before[0], (read()[1] - before[1]) / links]
 }
 
 fn any_question(number: u64) -> Request {
@@ -105,4 +108,30 @@ fn so_it_is_on_66() {
 #[ignore = "it takes minutes"]
 fn so_it_is_on_200() {
     flood(200, 199, 6_000);
+}
+
+#[test]
+fn laptops_make_no_list_dearer() {
+    play(async |sim, ada| {
+        let setup = setup(Tuning::default(), Options::default());
+        (0..30).for_each(|number| _ = add_machine(sim, &setup, Some(&format!("lawyer{number}"))));
+        pass(sim, 3).await;
+        let began = sim.now();
+        for _ in 0..15 {
+            join_all((0..100).map(async |_| ada.require::<DocList>(0, &Request::get("/v1/docs")).await)).await;
+        }
+        assert!(sim.now() - began < 2 * SECOND, "they are within their author's share");
+    });
+}
+
+#[test]
+fn few_of_one_sockets_endless_cursors_go_to_the_other_replicas() {
+    play(async |sim, ada| {
+        let mut editor = Editor::connect(ada, terms(ada).await.0, 0).await.unwrap();
+        let before = total(sim, |it| it.bytes_sent);
+        (0..20_000).for_each(|_| editor.show_cursor(1));
+        pass(sim, 1).await;
+        let bytes = total(sim, |it| it.bytes_sent) - before;
+        assert!((1_000..400_000).contains(&bytes), "{bytes}");
+    });
 }

@@ -70,3 +70,28 @@ fn a_reader_who_was_removed_meanwhile_is_shown_nothing_that_was_written_since() 
         });
     }
 }
+
+#[test]
+fn a_server_that_is_cut_off_keeps_no_waiting_request_for_each_key() {
+    const KEYS: usize = 1_000;
+    play(async |sim, ada| {
+        let ((doc, _), cut) = (terms(ada).await, [(0, 1), (1, 0), (0, 2), (2, 0)]);
+        let mut editor = Editor::connect(ada, doc, 0).await.unwrap();
+        editor.open_run(false).await.unwrap();
+        sim.world().block(&cut, 1);
+        for _ in 0..KEYS {
+            let (next_key, typed) = (sim.now() + 100 * MS, format!("x{}", String::from_iter(&editor.mirror)));
+            editor.edit(Some(editor.version.clone()), json!([{"at": 0, "insert": "x"}]), typed);
+            while editor.hear(next_key).await {}
+        }
+        let waiting = sim.world().peers[0].peek(retract_sync::Node::waiting_requests).unwrap();
+        assert!(waiting < 30 && editor.is_answered() && editor.ended.is_empty(), "{waiting} requests wait");
+
+        sim.world().block(&cut, -1);
+        let until = sim.now() + 5_000 * MS;
+        while editor.hear(until).await {}
+        assert_eq!(editor.ended.len(), KEYS, "each key is confirmed");
+        let typed = "x".repeat(KEYS) + TERMS;
+        assert_eq!(texts(ada, doc).await, [&*typed; 3]);
+    });
+}
