@@ -41,7 +41,7 @@ The 520 edits each wait for the one before, so that failure is only the sum of t
 ## Real clicks again, and two more races
 
 The scripted press hid [a fault of the editor](bugs/editor-buttons-that-were-about-to-move.md), and is gone. The settings that widen races are now in `web/tests/provoking.ts`.
-Effects needed no more work: `ui/timing.ts` runs those of Preact and of its signals in the task that draws, and whole runs with `LATE_MS=400` found none that is late.
+Effects needed no more work: `ui/timing.ts` runs those of Preact and of its signals in the task that draws, and two whole runs with `LATE_MS=400` found none that is late.
 
 **Interception that never began.** With a slowed browser, a test waited in vain for a revert's response, although the page had made the revert. Playwright had seen none of that page's calls.
 If `page.route` is turned on just as the service worker takes a busy page over, Chromium intercepts nothing, for good. Thirteen places could fail so. Three tries on the sign-in page,
@@ -57,3 +57,27 @@ which is light, did not show it. On a document's page:
 The last changes least, and is `Tab.route`. The linter refuses `page.route`.
 
 **A draft's card** can outlast the arrival of its thread, so a test found two buttons. It now waits for the card to go.
+
+### Every whole run
+
+All were on 32 cores that other builds and tests crowded, so none was on a quiet machine. **Ten passes in a row were not reached.**
+
+| Run | Provoked by | Load | Minutes | Failures |
+| --- | --- | --- | --- | --- |
+| 1 | | 90 to 370 | 12 | 3. Two tests hold a preview for ever, and the buttons waited for it: they now wait 4 s at most. One new test was wrong. |
+| 2 | `ANSWERS_MS=700` | 120 to 200 | 13 | 3. The first fix of the triple click, a wrong key in a new test, and the draft's card. |
+| 3 | `LATE_MS=400`, memory | 130 to 550 | 12 | 1. A new second reading of a receipt, since made only when needed. |
+| 4 | `SLOWER=3`, memory | 400 to 680 | 20 | 3. That receipt, the interception, and typing over lines. |
+| 5 | Memory | 150 to 680 | 13 | **None** |
+| 6 | | 200 to 350 | 15 | **None** |
+| 7 | `SLOWER=2`, `ANSWERS_MS=600`, memory | 200 to 425 | 24 | 2, both open |
+| 8 | `LATE_MS=400`, memory | 90 to 425 | 16 | 1, open |
+
+Runs 6 to 8 had the last code. What is open:
+
+- "seeded clicks, keys, cuts and pastes…" ran out of its two minutes. Its 150 steps take 24 to 112 s, by the load.
+- "clients3-14" pasted a copy. Probably the paste's 5 s of patience for the other tab's cut ran out, but that is not shown: in 15 more tries it waited 1 to 3 s.
+- In "a revert whose reply was lost…" a peer exited with code 1 at a start. The harness drops what it printed, so the cause is not known.
+- With 550 tasks waiting for the disk, four tests of a part run on that disk failed after 44 to 97 s each. They passed in memory two minutes later.
+
+Four agents that streamed 37 words a second in all froze a page that was slowed four times for 3.6 s before the rest between drawings, and for 0.5 s after it. That is one run of each.
