@@ -5,7 +5,7 @@ use std::cell::{OnceCell, RefCell};
 use retract_prose::{Rank, is_line_end};
 
 use crate::change::Role;
-use crate::checkout::{Form, Likeness, OpSet, Point, View};
+use crate::checkout::{Form, Likeness, OpSet, Point, Standing, View};
 use crate::local::Slot;
 
 /// How far a line is read.
@@ -45,10 +45,11 @@ impl<'a> Ranks<'a> {
         })
     }
 
-    /// That of the first line from a point on, whether it shows or not.
+    /// That of the first line from a point on, whether it shows or is deleted. What stands taken back is no part of it.
     pub fn first_from(&self, point: Point) -> Rank {
         let none = OpSet::EMPTY;
         let text = self.view.stretches(point, true, &none).filter(|it| it.form == Form::Text);
+        let text = text.filter(|it| it.visible || it.writer == Standing::InEffect);
         self.each(text.flat_map(|it| it.slots.each())).next().unwrap_or(Rank::Text)
     }
 }

@@ -15,6 +15,7 @@ mod peers;
 mod pen;
 mod player;
 mod product;
+pub mod redrafted;
 mod story;
 mod tally;
 pub mod trace;

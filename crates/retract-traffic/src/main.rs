@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use retract_traffic::paragraphs::Stories;
+use retract_traffic::redrafted::Redrafting;
 use retract_traffic::trace::Trace;
 use retract_traffic::{Command, Product};
 
@@ -20,6 +21,14 @@ enum Arguments {
         #[arg(long, default_value_t = 0)]
         cases: usize,
     },
+    /// Plays stories in a new document and after drafts that were taken back. Fails unless all read the same.
+    Redrafted {
+        #[command(flatten)]
+        stories: Redrafting,
+        /// Prints this many stories with each kind of difference, the shortest first.
+        #[arg(long, default_value_t = 0)]
+        cases: usize,
+    },
     /// Replays recordings of typing (.json.gz), and checks their final text.
     Replay {
         #[arg(required = true)]
@@ -33,6 +42,9 @@ fn main() -> Result<ExitCode> {
         Arguments::Paragraphs { stories, cases } => {
             let engine = if stories.word { Product::with_file } else { Product::boxed };
             Ok(if stories.report(&engine, cases) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
+        Arguments::Redrafted { stories, cases } => {
+            Ok(if stories.report(cases)? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
         }
         Arguments::Replay { recordings } => {
             for path in recordings {

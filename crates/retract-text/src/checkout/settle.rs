@@ -15,7 +15,7 @@ use super::tree::{insert_fragment, join_fragments};
 use super::{Checkout, Form, Fragment, MarkKind, Marks, OpSet, Standing, Stretch, Trail, View, Watch};
 use crate::Size;
 use crate::history::History;
-use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target, count_step};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots, Target, count_step};
 
 /// Operations whose standing may have changed, and whose slots have not been looked at since.
 pub(crate) type Unsettled = SmallVec<[Ops; 8]>;
@@ -116,6 +116,18 @@ impl Checkout {
         held.iter().for_each(|target| self.hold(history, target, true, &mut unsettled));
         lifted.iter().for_each(|target| self.hold(history, target, false, &mut unsettled));
         self.settle(history, unsettled, watch);
+    }
+
+    /// Shows or hides some text against the rule, as marks would that are not written yet. The opposite call ends that.
+    pub fn suppose_marks(&mut self, history: &History, text: impl Iterator<Item = (Slot, bool)>, watch: &mut Watch) {
+        for (slot, shown) in text {
+            let (at, slots) = (self.tree.find(slot), Slots::from(slot));
+            let flip = Flip { slots, size: self.tree.get(at).measure(1), shown, at: self.tree.position_in(at, slot.n) };
+            self.tree.update(at, slots, |fragment| fragment.set(Fragment::VISIBLE, shown));
+            self.flipped(history, flip, watch);
+            self.stirred.extend(self.tree.is_mixed().then_some(slots));
+        }
+        self.respace(history, watch);
     }
 
     /// Whether taking back a target would leave the text as it is. While spaces are held, that leaves them aside.

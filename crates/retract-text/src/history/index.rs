@@ -76,6 +76,9 @@ impl History {
                 if self.uses(target).levels.is_empty() && !named.own {
                     self.runs[named.run as usize].targets.push(target);
                 }
+                if level % 2 == 1 && !named.own && self.run(named.run).opening.role.edits_text() {
+                    self.takings_back.insert(self.taking_back(op, named.run));
+                }
                 self.uses_mut(target).levels.push((op, level));
             }
             Effect::Target(Link::Spares | Link::Original, target) => {

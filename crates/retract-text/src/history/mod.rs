@@ -64,6 +64,7 @@ pub(crate) struct History {
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
+    takings_back: BTreeSet<levels::TakingBack>,
     pub created: bool,
     /// How many characters all chains hold.
     pub chars: usize,

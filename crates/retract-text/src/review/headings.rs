@@ -12,7 +12,7 @@ use super::meter::affords;
 use super::scene::{STRETCH_STEPS, Scene, Touched};
 use super::window::size_at;
 use crate::Why;
-use crate::checkout::{Form, Marker, Move, OpSet, Standing};
+use crate::checkout::{Form, Marker, Move, OpSet, Standing, Stretch};
 use crate::local::{Op, Slot};
 use crate::ranks::Ranks;
 use crate::rules::moves_lines;
@@ -143,10 +143,18 @@ impl Scene<'_> {
         let rank = ranks.first_from(view.point_before(first));
         let stretches = view.stretches(view.point_before(first), false, &NOBODY);
         let slots = stretches.flat_map(|it| it.slots.each().rev().map(move |slot| (slot, it)));
+        let showed = |slot: Slot, stretch: &Stretch| {
+            let is_written = lens.standing(history.writer(slot)) == Standing::InEffect;
+            view.marks().shows(stretch.marks, slot.n, is_written, |kind, op| lens.acts(kind, op))
+        };
+        // A line end that is taken back, and was so then, would make a title of the words beside it.
+        let slots = slots.take_while(|_| affords(1)).filter(|(slot, it)| {
+            it.writer == Standing::InEffect || it.visible || it.form == Form::Marker || showed(*slot, it)
+        });
         // The moves whose text the walk is in, and the line that it is reading: its end, its letters, and who saw them.
         let (mut inside, mut end, mut line, mut seen) = (Vec::new(), None::<Slot>, Vec::new(), [false; 2]);
         let mut has_left = None;
-        for (slot, stretch) in slots.take(MOST_SLOTS).take_while(|_| affords(1)) {
+        for (slot, stretch) in slots.take(MOST_SLOTS) {
             let (writer, c) = (history.writer(slot), history.char(slot));
             let is_marker = stretch.form == Form::Marker;
             let marker = (is_marker && lens.differs_on(writer)).then(|| view.marker(slot)).flatten();
@@ -166,8 +174,7 @@ impl Scene<'_> {
                 Some((Some(bounds), _)) if !bounds.opens => inside.push(writer),
                 Some((Some(_), _)) => has_left = has_left.or(inside.pop().is_none().then_some(writer)),
                 _ if stretch.form == Form::Text && !is_line_end(c) => {
-                    let is_written = lens.standing(writer) == Standing::InEffect;
-                    let showed = view.marks().shows(stretch.marks, slot.n, is_written, |kind, op| lens.acts(kind, op));
+                    let showed = showed(slot, &stretch);
                     seen = [seen[0] || stretch.visible, seen[1] || showed];
                     line.extend((stretch.visible || showed).then_some(c));
                 }

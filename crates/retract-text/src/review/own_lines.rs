@@ -6,7 +6,8 @@ use retract_prose::is_line_end;
 
 use super::lens::Lens;
 use super::meter::affords;
-use super::window::{Cells, Window};
+use super::window::{Cell, Cells, Window};
+use crate::checkout::MarkKind;
 
 /// A window under a rewrite that is being planned.
 pub(super) struct Lines<'a> {
@@ -47,7 +48,13 @@ impl Lines<'_> {
     /// For old words whose whole line someone has deleted. Not the ends that were deleted to join two lines.
     fn of_deleted_line(&self, edge: usize, forward: bool) -> Option<Vec<usize>> {
         let ends = self.hidden_ends(edge, forward, self.then)?;
-        let inner = self.beyond(*ends.last()?, !forward).find(|&it| self.with.shows(&self.window.cells[it]));
+        let (view, cells, last) = (self.with.view(), &self.window.cells, *ends.last()?);
+        // Whoever deleted the line has not joined to the next what was written in it meanwhile.
+        let raced = |cell: &Cell| {
+            let cuts = view.marks().of_kind(cells[last].marks, cells[last].slot.n, MarkKind::Delete);
+            cuts.filter(|&op| view.acts(MarkKind::Delete, op)).any(|op| view.history.are_concurrent(op, cell.writer))
+        };
+        let inner = self.beyond(last, !forward).find(|&it| self.with.shows(&cells[it]) && !raced(&cells[it]));
         inner.is_none_or(|it| self.is_end(it)).then_some(ends)
     }
 

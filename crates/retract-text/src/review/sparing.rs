@@ -79,16 +79,23 @@ impl Survey<'_> {
         decisions
     }
 
-    /// What the scope's other edits did to finish some of a passage's: they ended their claims, or wrote their letters again
-    /// in a better place. Without that, what showed between two keys would come back.
+    /// What the scope's other edits did to finish some of a passage's: they ended their claims, wrote their letters again
+    /// in a better place, or are all that keeps those away. Without that, what showed earlier would come back.
     fn sequels(&self, edits: &[Ops]) -> Vec<Ops> {
         let (view, history, nobody) = (self.scene.view, self.scene.view.history, OpSet::EMPTY);
         let is_left_out = |&op: &Op| self.scene.scope.named.holds(op) && !overlaps(edits, &[op.into()]);
         let mut all = Vec::new();
         for &ops in edits {
             let erased =
-                view.stretches_in(history.written(ops), &nobody).filter(|it| !it.visible && it.form == Form::Text);
-            let hops = erased.flat_map(|it| view.marks().of_kind(it.marks, it.slots.start, MarkKind::Delete));
+                || view.stretches_in(history.written(ops), &nobody).filter(|it| !it.visible && it.form == Form::Text);
+            for it in erased().filter(|it| it.writer == Standing::InEffect) {
+                let stands = |&op: &Op| view.standing(op) == Standing::InEffect;
+                let hiders = |kind| view.marks().live_of_kind(it.marks, it.slots.start, kind).filter(stands);
+                if hiders(MarkKind::Delete).next().is_none() {
+                    all.extend(hiders(MarkKind::Cover).inspect(|_| spend(1)).filter(is_left_out).map(Ops::from));
+                }
+            }
+            let hops = erased().flat_map(|it| view.marks().of_kind(it.marks, it.slots.start, MarkKind::Delete));
             let hops = hops.inspect(|_| spend(1)).filter(|&op| history.is_aside(op)).filter(is_left_out);
             all.extend(hops.map(|op| history.whole_edits(op.into())));
             history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| {

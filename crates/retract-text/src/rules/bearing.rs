@@ -6,6 +6,7 @@ use std::ops::Range;
 use retract_prose::{VALUE_CONTEXT, is_letter};
 
 use super::claim::Claim;
+use super::drafts::Drafts;
 use super::replacement::{is_stop, parts_items};
 use super::sight::{NOBODY, Sight, State, Touch, in_order};
 use super::site::{Reach, Site};
@@ -178,7 +179,12 @@ pub(super) fn claims(
                 {
                     continue;
                 }
-                let site = Site::new(sight, seed, touch, site_breaks(*state).saturating_add(spent));
+                let read = |sight| Site::new(sight, seed, touch, site_breaks(*state).saturating_add(spent));
+                let mut site = read(sight);
+                // Watched drafts must not be what puts it out of reach.
+                if site.reach == Reach::TooFar && sight.may_have_drafts() {
+                    site = read(sight.with(Drafts::Of(touch.run)));
+                }
                 done.extend(site.touched().map(|slots| ((touch.run, slots.first()), slots.end)));
                 long = long.or((site.reach == Reach::Enough && touch.wrote).then_some(touch.run));
                 claims.extend(site.claim(has_cut, began));

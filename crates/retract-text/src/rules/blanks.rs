@@ -179,7 +179,7 @@ impl<'a> Turn<'a> {
 
 /// The text on one side of the start of a gap, nearest first. It is walked once for all turns, as far as any reads.
 struct Side<'a> {
-    view: View<'a>,
+    sight: Sight<'a>,
     forward: bool,
     walked: Vec<Stretch>,
     point: Option<Point>,
@@ -188,8 +188,8 @@ struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
-    fn new(view: View<'a>, point: Option<Point>, forward: bool) -> Self {
-        Self { view, forward, walked: Vec::new(), point, room: [MOST_SLOTS, 2 * MOST_SLOTS] }
+    fn new(sight: Sight<'a>, point: Option<Point>, forward: bool) -> Self {
+        Self { sight, forward, walked: Vec::new(), point, room: [MOST_SLOTS, 2 * MOST_SLOTS] }
     }
 
     fn stretches(&mut self) -> impl Iterator<Item = Stretch> + use<'_, 'a> {
@@ -199,7 +199,7 @@ impl<'a> Side<'a> {
     fn walk_on(&mut self) -> Option<Stretch> {
         loop {
             let room = Some(self.room[0].min(self.room[1])).filter(|&room| room > 0)?;
-            let mut stretch = self.view.stretches(self.point?, self.forward, NOBODY).next()?;
+            let mut stretch = self.sight.next_stretch(self.point?, self.forward)?;
             let (len, Slots { start, end, .. }) = (stretch.slots.len().min(room), stretch.slots);
             (stretch.slots.start, stretch.slots.end) =
                 if self.forward { (start, start + len) } else { (end - len, end) };
@@ -285,7 +285,7 @@ pub(super) fn soften(draft: &mut Draft, offsets: &[u32], edit: Op) {
     let (mut wanted, mut upheld) = (SmallVec::<[(Slot, Op); 2]>::new(), OpList::new());
     for &offset in offsets {
         let start = sight.gap_start(offset);
-        let mut sides = [false, true].map(|forward| Side::new(sight.view, start, forward));
+        let mut sides = [false, true].map(|forward| Side::new(sight, start, forward));
         for turn in turns(sight, offset, &mut sides) {
             for (space, cause) in turn.spaces(&mut sides) {
                 let written = waiting(sight, space.slot, space.marks).into_iter().filter(|&(_, edit)| turn.holds(edit));

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::drafts::Drafts;
 use super::open_cuts::OpenCuts;
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
@@ -308,7 +309,7 @@ pub(super) fn in_agreed_order(sight: Sight, ops: &mut OpList) {
 
 impl Draft<'_> {
     pub(super) fn sight(&self) -> Sight<'_> {
-        Sight { view: self.view(), run: self.run() }
+        Sight::of(self.view(), self.run()).with(Drafts::Watched(&self.watched))
     }
 
     /// Writes an operation that is withdrawn for as long as an edit is in effect.

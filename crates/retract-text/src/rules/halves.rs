@@ -101,7 +101,7 @@ impl Half {
     /// Whether this is a person's cut of all the words of a line, as that read when they cut it.
     pub fn empties_line(self, view: View) -> bool {
         let (history, cut, slots) = (view.history, self.first(), self.slots(view));
-        let sight = Sight { view, run: history.chain(cut.chain).run };
+        let sight = Sight::of(view, history.chain(cut.chain).run);
         let was_seen = |op: Op| history.clock(op) < history.clock(cut) && !history.are_concurrent(op, cut);
         let went_since = |slot: Slot| {
             let mut deleters = sight.markers(sight.marks_of(slot), slot.n, MarkKind::Delete).peekable();

@@ -39,7 +39,7 @@ impl Hole {
         // A move may have taken that elsewhere since.
         let typed = typed.filter(|&(root, _)| view.owner(Some(root)) == view.owner(Some(first)));
         // What shows of a replacement that stands taken back was beside the cut, on its author's page.
-        let sight = Sight { view, run: history.chain(cut.chain).run };
+        let sight = Sight::of(view, history.chain(cut.chain).run);
         let is_replaced =
             sight.markers(sight.marks_of(last), last.n, MarkKind::Delete).any(|op| !sight.is_own(op.chain));
         let is_news = |slot: Slot| sight.written_at(slot) > sight.clock(cut) || raced(slot);
@@ -88,7 +88,7 @@ impl Hole {
 /// The end of what someone was adding to a paragraph while all of it but its line end was cut.
 fn rest_of_paragraph(view: View, ends: Ends, cut: Op) -> Option<Slot> {
     let (history, hole) = (view.history, offsets(view, ends));
-    let sight = Sight { view, run: history.chain(cut.chain).run };
+    let sight = Sight::of(view, history.chain(cut.chain).run);
     let starts_line = sight.shown_from(hole.start, false).next().is_none_or(|(c, ..)| is_line_end(c));
     (starts_line && !is_line_end(history.char(ends[1]))).then_some(())?;
     let rest = sight.shown_from(hole.end, true).take_while(|&(c, ..)| !is_line_end(c));

@@ -183,7 +183,11 @@ fn judge_values(
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
     let mending =
         spots.iter().find_map(value::Spot::mending).or_else(|| value::own_mending(draft.sight(), &window, edit));
-    let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
+    let behind = |sight| whole_line.as_ref().map_or(focus.behind, |_| place::burst(sight, focus.offset));
+    let hop = || {
+        let sight = draft.sight();
+        place::hop(sight, (whole_line.as_ref().unwrap_or(&window), Focus { behind: behind(sight), ..focus }), edit)
+    };
     let (hop, start) = ((may_hop && mending.is_none()).then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {
         with_passing(draft.sight(), &window, key, focus, &spots)

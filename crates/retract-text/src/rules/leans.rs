@@ -95,7 +95,7 @@ pub(crate) fn moves_lines(view: View, opening: Slot) -> bool {
 pub(crate) fn line_markers(view: View, [left, right]: [Slot; 2]) -> Vec<Slot> {
     let markers = view.markers_between(Some(left), Some(right));
     let is_of_lines =
-        |it: &&Marker| grain_of(view, it) == Grain::Line || parts_line_from_end(Sight { view, run: 0 }, it, false);
+        |it: &&Marker| grain_of(view, it) == Grain::Line || parts_line_from_end(Sight::of(view, 0), it, false);
     markers.iter().filter(is_of_lines).map(|it| it.slot).collect()
 }
 

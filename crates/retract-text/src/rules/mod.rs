@@ -10,7 +10,7 @@
 //!
 //! | Term | Meaning |
 //! | --- | --- |
-//! | Draft | A change while it is being written. Each operation takes effect at once, and the next is planned on the result. |
+//! | Draft | A change while it is being written. Each operation takes effect at once, and the next is planned on the result. In the text, a draft is work that stands taken back (`rules/drafts.rs`). |
 //! | Aside | An operation that the policy adds to an edit, such as a claim or a soft space. A revert or Ctrl-Z of the edit takes it along. |
 //! | Claim | An aside that says what must stay, and what must stay away, whichever other runs are taken back |
 //! | Mend | Gives back the old letters when part of a word is erased and typed again as it was (`rules/value.rs`, `retyping.rs`) |
@@ -87,6 +87,8 @@
 //!
 //! # How much one edit reads
 //!
+//! Text that stands taken back counts towards no bound, unless it is of the latest eight runs that were (`drafts.rs`).
+//!
 //! The policy looks only near an edit, so that its cost does not follow the document's size. Walks are bounded in
 //! characters or in *breaks*, which are equal on all replicas: a break is where the numbering of slots jumps or their
 //! marks change. A row of backspaces has none. What lies past a bound gets no claim, so there an original comes back,
@@ -105,7 +107,7 @@
 //! | The cut that a paste completes, unless it names that | The author's last 50 edits, among the newest 256 runs. For an agent's lines, the last 10,000 edits of its run, and 2 million in one change. | `halves.rs`, `cuts.rs` |
 //! | The copies of what it deletes | The last 50 edits of each other run that may go on, and 50,000 characters of them | `copies.rs` |
 //! | The cut around older hidden text | 64 breaks on each side | `open_cuts.rs` |
-//! | Hidden text that travels with a move | 4,000 slots before it, and 100,000 after it | `parts.rs`, `sections.rs` |
+//! | Hidden text that travels with a move | The rest of its paragraph and 4,000 slots before that, and 100,000 after it | `parts.rs`, `sections.rs` |
 //! | The rest of a deleted paragraph | 100,000 hidden slots on each side | `struck.rs` |
 //!
 //! A splice that only inserts or only deletes up to 2,000 lines is written line by line, so that one clause of it can
@@ -121,6 +123,7 @@ mod claim;
 mod copies;
 mod crossings;
 mod cuts;
+mod drafts;
 mod earlier;
 pub(crate) mod gaps;
 mod halves;
@@ -161,6 +164,7 @@ mod window;
 
 pub(crate) use blanks::softening;
 pub(crate) use crossings::Crossings;
+pub(crate) use drafts::Watched;
 pub(crate) use halves::deleted;
 pub(crate) use judging::write_with_claims_alone;
 pub(crate) use keystroke::plain_keystroke;

@@ -15,15 +15,33 @@ const MOST_BREAKS: u32 = 64;
 pub(super) struct OpenCuts<'a> {
     sight: Sight<'a>,
     known: BTreeMap<Op, bool>,
+    /// The last answer for a draft, with that draft and the next slot in view. It holds for all drafts between the two.
+    among_drafts: Option<(Slot, Option<Slot>, OpList)>,
 }
 
 impl<'a> OpenCuts<'a> {
     pub fn new(sight: Sight<'a>) -> Self {
-        Self { sight, known: BTreeMap::new() }
+        Self { sight, known: BTreeMap::new(), among_drafts: None }
     }
 
     /// Those that deleted a stretch, or the text on both its sides, or the text that had replaced it.
     pub fn holding(&mut self, stretch: &Stretch) -> OpList {
+        let (sight, slot) = (self.sight, stretch.slots.first());
+        if !sight.passes(stretch) {
+            return self.around(stretch);
+        }
+        let is_before = |a: Slot, b: Slot| [a, b].map(|it| sight.view.order(sight.view.point_before(it))).is_sorted();
+        let known = self.among_drafts.as_ref();
+        match known.filter(|&&(first, next, _)| is_before(first, slot) && next.is_none_or(|it| is_before(slot, it))) {
+            Some((.., cuts)) => cuts.clone(),
+            None => {
+                let (next, cuts) = (sight.next_stretch(stretch.end(), true), self.around(stretch));
+                self.among_drafts.insert((slot, next.map(|it| it.slots.first()), cuts)).2.clone()
+            }
+        }
+    }
+
+    fn around(&mut self, stretch: &Stretch) -> OpList {
         let (view, own) = (self.sight.view, self.deleting(stretch));
         if !own.is_empty() {
             return own;

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use retract_prose::{Grain, grain_at, is_line_end};
 
+use super::drafts::Drafts;
 use super::gaps::{origins_of, slot_before};
 use super::leans::{CONTEXT, grain_of};
 use super::rivals::cut_behind;
@@ -14,8 +15,8 @@ use super::turns::starts_line;
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
 use crate::local::{Link, Ops, Slot};
 
-/// So many hidden slots before a range can travel with it.
-const MOST_HIDDEN: usize = 4_000;
+/// So many hidden slots are read beyond the line end before a range.
+const PAST_A_LINE: usize = 4_000;
 
 /// The slots after which a part's opening and closing markers go.
 pub(super) type Part = (Option<Slot>, Option<Slot>);
@@ -30,7 +31,8 @@ pub(super) fn parts(
     grain: Grain,
     gets_own_line: bool,
 ) -> Vec<Part> {
-    let view = sight.view;
+    // Drafts travel with their text, or an undo would show them where that used to be.
+    let (view, sight) = (sight.view, sight.with(Drafts::All));
     let char_at = |offset: u32| (offset < view.size().chars).then(|| view.slot_at(offset).0);
     let [before, first, last, after] =
         [range.start.wrapping_sub(1), range.start, range.end - 1, range.end].map(char_at);
@@ -84,9 +86,10 @@ fn end_of_paragraph(sight: Sight, range: &Range<u32>, last: Slot) -> Option<Slot
     starts_line(sight, range.start).then_some(())?;
     let after = sight.walk(sight.view.point_after(last), true).flat_map(|(it, _)| it.slots.each().zip(repeat(it)));
     let mut end = None;
-    for (slot, stretch) in after.take(MOST_HIDDEN) {
+    for (slot, stretch) in after {
         match sight.state(&stretch) {
             State::Dead if stretch.form != Form::Marker => {}
+            _ if sight.blind().passes(&stretch) => end = Some(slot),
             _ if is_line_end(sight.view.history.char(slot)) => return end,
             State::Returnable => end = Some(slot),
             _ => break,
@@ -101,41 +104,74 @@ fn spans(markers: &[Marker]) -> impl Iterator<Item = (usize, usize)> {
     markers.iter().enumerate().filter_map(span)
 }
 
-/// Goes back from a slot over the hidden text that belongs with it, to the last end of a sentence or line. Gives the
-/// slot before that place, and how many of the markers before `from` it has passed.
-fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
+/// A hidden slot before a moving range.
+#[derive(Clone, Copy)]
+struct Before {
+    slot: Slot,
+    /// It is text that could show.
+    is_text: bool,
+    is_draft: bool,
+    /// The range's first slot took its place.
+    is_replaced: bool,
+}
+
+/// Those before a slot, nearest first, as far as they could be of its paragraph.
+fn hidden_before(sight: Sight, from: Slot) -> Vec<Before> {
     let (view, writer) = (sight.view, sight.view.history.writer(from));
     let hidden = view.stretches(view.point_before(from), false, NOBODY).take_while(|stretch| !stretch.visible);
     // Scraps were on the mover's page, and left there.
     let deleters = |one: &Stretch| sight.markers(one.marks, one.slots.start, MarkKind::Delete);
     let is_scrap = |one: &Stretch| deleters(one).map(|op| cut_behind(view, op).is_some()).min() == Some(true);
-    let hidden = hidden.take_while(|one| !is_scrap(one));
-    // Nearest first: each slot, whether it is text that could show, and whether `from` took its place.
-    let cells = hidden.flat_map(|stretch| {
-        let is_text = sight.state(&stretch) != State::Dead;
-        let is_replaced =
-            move |slot: Slot| view.marks().of_kind(stretch.marks, slot.n, MarkKind::Delete).any(|op| op == writer);
-        in_order(stretch.slots, false).map(move |slot| (slot, is_text, is_replaced(slot)))
+    let cells = hidden.take_while(|one| !is_scrap(one)).flat_map(|stretch| {
+        let (is_text, is_draft) = (sight.state(&stretch) != State::Dead, sight.blind().passes(&stretch));
+        in_order(stretch.slots, false).map(move |slot| {
+            let is_replaced = view.marks().of_kind(stretch.marks, slot.n, MarkKind::Delete).any(|op| op == writer);
+            Before { slot, is_text, is_draft, is_replaced }
+        })
     });
-    let cells: Vec<(Slot, bool, bool)> = cells.take(MOST_HIDDEN).collect();
-    let at = offset as usize;
-    let mut text: Vec<char> = view.slice(at.saturating_sub(CONTEXT)..at).chars().collect();
-    text.extend(cells.iter().rev().filter(|cell| cell.1).map(|cell| view.history.char(cell.0)));
-    let (mut place, mut passed) = (text.len(), 0);
-    text.extend(view.slice(at..at + CONTEXT).chars());
-    let mut replaced = cells.iter().rposition(|cell| cell.2).map_or(0, |furthest| furthest + 1);
-    for &(slot, is_text, _) in &cells {
-        let marker = markers.iter().rev().nth(passed).filter(|marker| marker.slot == slot);
-        // A soft space that guards the first word goes along. After it, the marker would be no sibling of others' text.
-        let guards = || !is_text && view.history.char(slot) == ' ' && origins_of(view, slot).right.is_some();
-        let ends_unit = || replaced == 0 && !guards() && grain_at(&text[..place], &text[place..]) >= grain;
-        if marker.is_some_and(|marker| grain_of(view, marker) >= grain) || (marker.is_none() && ends_unit()) {
-            return (Some(slot), passed);
+    let mut beyond = None;
+    let is_near = |it: &Before| {
+        let ends_line = it.is_text && !it.is_draft && is_line_end(view.history.char(it.slot));
+        beyond = beyond.map(|count| count + 1).or(ends_line.then_some(0)).filter(|_| !it.is_replaced);
+        beyond < Some(PAST_A_LINE)
+    };
+    cells.take_while(is_near).collect()
+}
+
+/// Goes back from a slot over the hidden text that belongs with it, to the last end of a sentence or line. Gives the
+/// slot before that place, and how many of the markers before `from` it has passed.
+fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
+    let (view, cells, at) = (sight.view, hidden_before(sight, from), offset as usize);
+    let replaced = cells.iter().rposition(|cell| cell.is_replaced).map_or(0, |furthest| furthest + 1);
+    // The first cell that stays, and the markers before it, if only the `drafts` among some cells are read.
+    let stop = |drafts: Range<usize>| {
+        let is_text = |index: usize| cells[index].is_text && (!cells[index].is_draft || drafts.contains(&index));
+        let mut text: Vec<char> = view.slice(at.saturating_sub(CONTEXT)..at).chars().collect();
+        text.extend((0..cells.len()).rev().filter(|&it| is_text(it)).map(|it| view.history.char(cells[it].slot)));
+        let (mut place, mut passed) = (text.len(), 0);
+        text.extend(view.slice(at..at + CONTEXT).chars());
+        for (index, &Before { slot, .. }) in cells.iter().enumerate() {
+            let marker = markers.iter().rev().nth(passed).filter(|marker| marker.slot == slot);
+            // A soft space that guards the first word goes along. After it, the marker would be no sibling of others' text.
+            let guards =
+                || !cells[index].is_text && view.history.char(slot) == ' ' && origins_of(view, slot).right.is_some();
+            let ends_unit = || index >= replaced && !guards() && grain_at(&text[..place], &text[place..]) >= grain;
+            let stays = marker.map_or_else(ends_unit, |marker| grain_of(view, marker) >= grain);
+            if (stays && index >= drafts.start) || (index == drafts.end && !drafts.is_empty()) {
+                return (index, passed);
+            }
+            (place, passed) = (place - usize::from(is_text(index)), passed + usize::from(marker.is_some()));
         }
-        (place, passed) = (place - usize::from(is_text), passed + usize::from(marker.is_some()));
-        replaced = replaced.saturating_sub(1);
+        (cells.len(), passed)
+    };
+    // No draft ends a sentence or a line. Of those that lie at such an end, the words that begin the next go along.
+    let (mut index, mut passed) = stop(0..0);
+    let idle = cells[index..].iter().take_while(|cell| cell.is_draft || !cell.is_text).count();
+    if cells[index..index + idle].iter().any(|cell| cell.is_text) {
+        (index, passed) = stop(index..index + idle);
     }
-    (slot_before(view, cells.last().map_or(from, |cell| cell.0)), passed)
+    let before_all = || slot_before(view, cells.last().map_or(from, |cell| cell.slot));
+    (cells.get(index).map(|cell| cell.slot).or_else(before_all), passed)
 }
 
 /// The end of the text that was written in place of a slot and follows it, as far as `travels` accepts that.

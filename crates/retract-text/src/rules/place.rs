@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, joins};
 
+use super::drafts::Drafts;
 use super::gaps::{origins_after, origins_of, slot_before};
 use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
@@ -46,8 +47,10 @@ pub(super) fn origins(sight: Sight, offset: u32, text: &str, earlier: Op) -> Ori
     let mut window = Window::at(sight, offset);
     // The end of what has just been erased may lie in the part of a long gap that is left out.
     let is_long = window.cells[window.gap.clone()].iter().any(|cell| cell.elides);
-    if is_long && sight.edit_up_to(earlier).is_some_and(|edit| sight.deletes(edit)) {
-        let gap = sight.gap_start(offset).into_iter().flat_map(|point| sight.walk(point, true));
+    if let Some([first, _]) = is_long.then(|| sight.cut_ends(sight.edit_up_to(earlier)?)).flatten() {
+        let is_here = sight.offset_of(first) == offset && !sight.shows(first);
+        let from = if is_here { Some(sight.view.point_before(first)) } else { sight.gap_start(offset) };
+        let gap = from.into_iter().flat_map(|point| sight.walk(point, true));
         let gap = gap.take_while(|&(stretch, breaks)| !stretch.visible && breaks <= LONGEST_CUT);
         let last = gap.filter(|(stretch, _)| sight.state(stretch) == State::Taken).last();
         let deleted = last.map(|(stretch, _)| (stretch.slots.last(), stretch.slots.last()));
@@ -191,7 +194,26 @@ impl Hop {
 /// The characters that this run has just typed, if hidden text parts them from what they belong with.
 ///
 /// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
-pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
+pub(super) fn hop(sight: Sight, (window, focus): (&Window, Focus), edit: Op) -> Option<Hop> {
+    let found = hop_in(sight, window, edit)?;
+    let start = sight.offset_of(found.slots[0]);
+    if ![start, focus.offset].into_iter().any(|offset| sight.has_drafts_at(offset)) {
+        return Some(found);
+    }
+    let (wide, blind) = (sight.with(Drafts::All), sight.blind());
+    let all = Window::new(wide, focus);
+    let finer = hop_in(wide, &all, edit);
+    if !all.cells.iter().any(|cell| cell.elides) {
+        return finer;
+    }
+    // Drafts may have crowded standing work out of the window. That decides, as it did for the first key.
+    let plain = hop_in(blind, &Window::new(blind, focus), edit);
+    let firm = |left| sight.firm_after(left).filter(|&(_, shows)| !shows);
+    let goal = |hop: &Option<Hop>| firm(hop.as_ref().map_or(found.slots.last().copied(), |it| it.origins.left));
+    if goal(&plain) == goal(&finer) { finer.or(plain) } else { plain }
+}
+
+fn hop_in(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let (cells, end) = (&window.cells, window.gap.start);
     let mut near = cells[..window.gap.end].iter().rev().take_while(|cell| cell.state != State::Shown);
     near.find(|cell| matches!(cell.state, State::Returnable | State::Taken))?;
@@ -651,7 +673,9 @@ impl<'a> Gap<'a> {
         let place = taken(from..to).map_or_else(free, after);
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
-        if is_unsure { end } else { self.out_of_word(place) }
+        // A pile of soft spaces after the run's own cut is no more of a word.
+        let ends_cut = || self.cells[place - 1].state == State::Taken && self.cells[place].is_soft();
+        if is_unsure && !ends_cut() { end } else { self.out_of_word(place) }
     }
 
     /// Whether the gap is at the end of a line that has words. A new line there follows the hidden ones too.

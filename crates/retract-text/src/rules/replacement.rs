@@ -151,7 +151,7 @@ impl<'a> Site<'a> {
         let (covered, mut passed) = (OpSet::of_slots(parts.iter().copied()), Vec::new());
         let letters = |edge: Slot, forward: bool| -> Vec<Slot> {
             let from = if forward { view.point_after(edge) } else { view.point_before(edge) };
-            let beside = view.stretches(from, forward, NOBODY).take_while(|it| !it.visible && it.form != Form::Marker);
+            let beside = self.sight.stretches(from, forward).take_while(|it| !it.visible && it.form != Form::Marker);
             let beside = beside.flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.form)));
             let beside = beside.take(LONGEST_WORD).filter(|&(_, form)| form == Form::Text).map(|(slot, _)| slot);
             // Letters of a third spelling may lie between.
@@ -481,7 +481,7 @@ impl<'a> Site<'a> {
         let side = |forward| {
             let (mut text, mut passed) = (Vec::new(), 0);
             let from = if forward { self.old_parts().last().map(|part| part.stretch.slots.first()) } else { None };
-            for (stretch, breaks) in sight.walk(sight.view.point_before(from.unwrap_or(first)), forward) {
+            for (stretch, breaks) in sight.blind().walk(sight.view.point_before(from.unwrap_or(first)), forward) {
                 let counts = stretch.visible
                     || (sight.is_own(stretch.slots.chain)
                         && (sight.state(&stretch), stretch.writer) == (State::Returnable, Standing::InEffect));
@@ -557,7 +557,7 @@ impl<'a> Site<'a> {
             let outside = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c))).map(|(c, slot, stretch)| {
                 let edge = &mut edges[usize::from(forward)];
                 *edge = edge.or(is_stop(c).then_some(slot));
-                stop_stands |= !forward && stretch.visible && is_stop(c) && !is_line_end(c);
+                stop_stands |= stretch.visible && (is_line_end(c) || (!forward && is_stop(c)));
                 c
             });
             let is_inside = inside.take(LONGEST_SENTENCE).take_while(|&c| !is_letter(c)).any(is_stop);
@@ -569,7 +569,8 @@ impl<'a> Site<'a> {
         let is_sentence = at_edge == [true; 2];
         // A cut that took one edge of a sentence has made one of two, and lies within that.
         let at_edge = [0, 1].map(|index| at_edge[index] && (is_sentence || !is_joined[index]));
-        // A whole sentence has its place while the one before it has its end, whichever words of that have changed.
+        // A whole sentence has its place while the one before it has its end, whichever words of that have changed. Nor
+        // has one edit taken the words on both sides of a line end that stands.
         if is_sentence && (stop_stands || sides.iter_mut().any(|side| side.peek().is_none())) {
             return false;
         }

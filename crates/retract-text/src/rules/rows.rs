@@ -139,7 +139,7 @@ impl Sight<'_> {
             erasures.any(|op| self.is_own(op.chain) && self.clock(op) > self.clock(next))
         };
         let gap = || {
-            let hidden = self.view.stretches(self.view.point_after(end), true, NOBODY).take_while(|it| !it.visible);
+            let hidden = self.stretches(self.view.point_after(end), true).take_while(|it| !it.visible);
             hidden.flat_map(|it| it.slots.each()).take(MOST_KEYS)
         };
         gap().position(|slot| slot == erased).is_some_and(|between| gap().take(between).any(went_later))
@@ -161,7 +161,7 @@ impl Sight<'_> {
         let is_later = |op: Op| !self.is_own(op.chain) && self.clock(op) > self.clock(key);
         let went = |slot: Slot| self.markers(self.marks_of(slot), slot.n, MarkKind::Delete).any(is_later);
         let is_lost = |from, forward| {
-            let near = self.view.stretches(from, forward, NOBODY).filter(|it| it.form == Form::Text);
+            let near = self.stretches(from, forward).filter(|it| it.form == Form::Text);
             let mut near = near.flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.visible)));
             near.by_ref().take(MOST_KEYS).find(|&(slot, shows)| shows || went(slot)).is_some_and(|(_, shows)| !shows)
         };
@@ -319,7 +319,7 @@ impl Sight<'_> {
 
     /// The caret of another run among some cells. Of several, one inside a value, and then that of the latest key.
     pub fn caret_among(&self, window: &Window, cells: RangeInclusive<usize>) -> Option<Caret> {
-        let (view, history) = (self.view, self.view.history);
+        let history = self.view.history;
         let keys = cells.filter(|&index| window.cells[index].form == Form::Text).flat_map(|index| {
             let Cell { slot, marks, state, .. } = window.cells[index];
             let is_last = |&key: &Op| history.written(key.into()).last() == slot;
@@ -328,7 +328,7 @@ impl Sight<'_> {
             erased.chain(typed).filter(|key| !self.is_own(key.chain)).map(move |key| (key, index + 1))
         });
         let carets = keys.filter_map(|(key, cell)| {
-            let theirs = Sight { view, run: self.run_of(key.chain) };
+            let theirs = Sight { run: self.run_of(key.chain), ..*self };
             let place = self.is_last_edit(key).then(|| theirs.place_of(key))??;
             let name = theirs.name_of(theirs.row(key, place.start))?;
             let is_inside = self.join(place.end, place.end);
@@ -505,7 +505,7 @@ fn own_claims(sight: Sight, edit: Op, mut row: Row, caret: u32) -> OpList {
 
 /// The key before the one that an operation belongs to, if the two are in a row.
 pub(crate) fn key_before(view: View, op: Op) -> Option<Op> {
-    let (history, sight) = (view.history, Sight { view, run: view.history.chain(op.chain).run });
+    let (history, sight) = (view.history, Sight::of(view, view.history.chain(op.chain).run));
     // Whether an edit of one character typed it, and its slot.
     let single = |edit: Op| match history.written(edit.into()) {
         _ if sight.is_erasure(edit) => Some((false, sight.cut_ends(edit)?[0])),

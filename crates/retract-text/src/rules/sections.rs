@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use retract_prose::{Grain, Rank, is_line_end};
 
+use super::drafts::Drafts;
 use super::gaps::{leaning_after, origins_after, slot_before};
 use super::leans::{NEXT_LINE, grain_of, lines_after};
 use super::sight::{Sight, State};
@@ -136,7 +137,11 @@ impl Draft<'_> {
 
     /// The same if the line after them begins at `next`, as it does once they are written.
     pub(super) fn origins_of_lines_before(&self, offset: u32, text: &str, next: u32) -> Option<Origins> {
-        let sight = self.sight();
+        self.origins_of_lines_in(self.sight().with(Drafts::All), offset, text, next)
+    }
+
+    /// The same among the drafts that a sight has in view.
+    pub(super) fn origins_of_lines_in(&self, sight: Sight, offset: u32, text: &str, next: u32) -> Option<Origins> {
         if !starts_line(sight, offset) {
             text.starts_with(is_line_end).then_some(())?;
             return after_open_end(sight, offset, text);

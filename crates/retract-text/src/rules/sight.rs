@@ -3,6 +3,7 @@
 use retract_prose::{VALUE_CONTEXT, joins};
 use smallvec::SmallVec;
 
+use super::drafts::Drafts;
 use crate::checkout::{Form, Mark, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Aside, ChainIx, Effect, Link, Op, RunIx, Slot, Slots};
 
@@ -45,9 +46,15 @@ pub(super) struct Touch {
 pub(super) struct Sight<'a> {
     pub view: View<'a>,
     pub run: RunIx,
+    pub drafts: Drafts<'a>,
 }
 
 impl<'a> Sight<'a> {
+    /// One that has no draft in view.
+    pub fn of(view: View<'a>, run: RunIx) -> Self {
+        Self { view, run, drafts: Drafts::None }
+    }
+
     #[inline(always)]
     pub fn run_of(&self, chain: ChainIx) -> RunIx {
         self.view.history.chain(chain).run
@@ -96,7 +103,7 @@ impl<'a> Sight<'a> {
         let is_absent = |mark: Mark| match mark.kind {
             MarkKind::Excuse => true,
             MarkKind::Cover if self.view.history.softens(mark.op(n)) => true,
-            _ => self.view.standing(mark.op(n)) == Standing::Absent,
+            _ => self.view.standing(mark.op(n)) == Standing::Absent || self.overlooks(mark.op(n)),
         };
         marks == 0 || self.view.marks().iter(marks).all(is_absent)
     }
@@ -175,7 +182,8 @@ impl<'a> Sight<'a> {
     #[inline]
     fn touch_by(&self, op: Op, wrote: bool) -> Option<Touch> {
         let (standing, run) = (self.view.standing(op), self.run_of(op.chain));
-        let counts = standing == Standing::Reverted || (standing == Standing::InEffect && run != self.run);
+        let counts = (standing == Standing::Reverted && (wrote || !self.overlooks(op)))
+            || (standing == Standing::InEffect && run != self.run);
         counts.then_some(Touch { op, run, wrote, shows_it: wrote == (standing == Standing::InEffect) })
     }
 
@@ -286,8 +294,10 @@ impl<'a> Sight<'a> {
         let may_return = view.standing_targets().next().is_some();
         let all = may_return.then(|| view.marks().of_kind(marks, slot.n, kind)).into_iter().flatten();
         let live = (!may_return).then(|| view.marks().live_of_kind(marks, slot.n, kind)).into_iter().flatten();
-        all.filter(move |&op| matches!(view.standing(op), Standing::InEffect | Standing::Reverted))
-            .chain(live.filter(move |&op| view.standing(op) == Standing::InEffect))
+        all.filter(move |&op| {
+            matches!(view.standing(op), Standing::InEffect | Standing::Reverted) && !self.overlooks(op)
+        })
+        .chain(live.filter(move |&op| view.standing(op) == Standing::InEffect))
     }
 
     /// Whether `other` is part of a spelling that someone changed in or against the value of `letter`, and that has this letter too.

@@ -353,7 +353,7 @@ impl View<'_> {
                 })
             };
             let leaves_some = |op: Op| {
-                let sight = Sight { view: *self, run: history.chain(op.chain).run };
+                let sight = Sight::of(*self, history.chain(op.chain).run);
                 sight.kept(op).flat_map(Slots::each).any(|slot| !is_deleted(op, slot))
             };
             // Nor if another run had deleted the other by then.

@@ -129,7 +129,9 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
 
 /// The origins of text that replaces none.
 pub(super) fn origins(draft: &Draft, at: u32, text: &str) -> Origins {
-    draft.origins_of_lines(at, text).unwrap_or_else(|| place::origins(draft.sight(), at, text, draft.last()))
+    draft.sight().place(at, |sight| {
+        draft.origins_of_lines_in(sight, at, text, at).unwrap_or_else(|| place::origins(sight, at, text, draft.last()))
+    })
 }
 
 /// Writes a splice with the pins that it needs, and nothing else.

@@ -6,6 +6,7 @@
 use retract_prose::is_line_end;
 
 use super::claim::{Claim, OpList, in_agreed_order};
+use super::drafts::Drafts;
 use super::gaps::{origins_of, slot_before};
 use super::halves::deleted;
 use super::leans::opens_sentence;
@@ -72,9 +73,30 @@ fn without_own_end(sight: Sight, offset: u32, last: Slot) -> Option<Vec<Hidden>>
     }
 }
 
+/// The text of a paragraph that could return, with that of drafts. A line that only drafts have words in is none of it.
+fn returnable(sight: Sight, line: &[Hidden]) -> Vec<Slot> {
+    let (view, wide, last) = (sight.view, sight.with(Drafts::All), line[line.len() - 1].slot);
+    let before = hidden(wide, Some(view.point_before(line[0].slot)), false, usize::MAX);
+    let is_idle = |it: &Hidden| (it.is_draft || it.state == State::Dead) && !ends_line(it);
+    let mut all = Vec::from_iter(before.take_while(is_idle));
+    all.reverse();
+    let mut rest = hidden(wide, Some(view.point_before(line[0].slot)), true, usize::MAX).peekable();
+    all.extend(std::iter::from_fn(|| rest.next_if(|it| it.slot != last)));
+    all.extend(rest.next());
+    // The last line of a text may have no end.
+    all.extend(rest.take_while(|it| !ends_line(&line[line.len() - 1]) && is_idle(it)));
+    let of_line = |line: &[Hidden]| {
+        let has_words = line.iter().any(|it| !it.is_draft && it.state != State::Dead && !it.char.is_whitespace());
+        let returns = line.iter().filter(|it| it.state == State::Returnable && (has_words || !it.is_draft));
+        Vec::from_iter(returns.map(|it| it.slot))
+    };
+    all.split_inclusive(ends_line).flat_map(of_line).collect()
+}
+
 impl Struck {
     /// The edit took `len` slots at an offset, from `first` to `last`.
     pub fn by(sight: Sight, edit: Op, offset: u32, ((first, last), len): ((Slot, Slot), usize)) -> Option<Self> {
+        let sight = sight.blind();
         let (from, mut is_whole) = (Some(sight.view.point_before(first)), starts_line(sight, offset));
         let mut cut = sight.view.history.effects(edit).iter().filter_map(deleted).flat_map(|slots| sight.chars(slots));
         let reach = if is_whole || (len > 1 && cut.any(is_line_end)) { LONGEST_PARAGRAPH } else { WITHIN_LINE };
@@ -100,8 +122,12 @@ impl Struck {
 
     pub fn claim(&self, sight: Sight, edit: Op) -> Claim {
         let mut claim = Claim::new(Aside::Replacement);
-        for line in self.0.iter().filter(|line| line.iter().any(|it| it.state == State::Returnable)) {
-            line.iter().filter(|it| it.state == State::Returnable).for_each(|it| claim.cover(it.slot.into()));
+        for line in &self.0 {
+            let slots = returnable(sight, line);
+            if slots.is_empty() {
+                continue;
+            }
+            slots.into_iter().for_each(|slot| claim.cover(slot.into()));
             // The words may have been cut before their line end, and a paste then brings all of them.
             let own = line.iter().find(|it| is_taken_word(it)).expect("only such lines are listed").slot;
             let cuts = sight.markers(sight.marks_of(own), own.n, MarkKind::Delete);

@@ -112,7 +112,7 @@ pub(super) fn may_end_flow(sight: Sight, offset: u32) -> bool {
 
 /// Whether a Word document is known to be able to do without the line end at an offset.
 pub(crate) fn is_spare_end(view: View, offset: u32) -> bool {
-    let sight = Sight { view, run: 0 };
+    let sight = Sight::of(view, 0);
     view.history.edges.is_some() && !may_end_flow(sight, offset) && !is_fixed(sight, view.slot_at(offset).0)
 }
 
@@ -243,6 +243,7 @@ pub(super) struct Hidden {
     pub slot: Slot,
     pub char: char,
     pub state: State,
+    pub is_draft: bool,
 }
 
 /// The text among so many hidden slots from a point on, nearest first.
@@ -255,8 +256,9 @@ pub(super) fn hidden(
     let gap = from.into_iter().flat_map(move |from| sight.walk(from, forward)).take_while(|(it, _)| !it.visible);
     let slots = gap.flat_map(move |(stretch, _)| {
         let (state, is_text) = (sight.state(&stretch), stretch.form == Form::Text);
+        let is_draft = sight.blind().passes(&stretch);
         in_order(stretch.slots, forward)
-            .map(move |slot| is_text.then(|| Hidden { slot, char: sight.view.history.char(slot), state }))
+            .map(move |slot| is_text.then(|| Hidden { slot, char: sight.view.history.char(slot), state, is_draft }))
     });
     slots.take(most).flatten()
 }

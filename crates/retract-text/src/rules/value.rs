@@ -435,6 +435,7 @@ impl Spot<'_> {
             // The text as that run found it or left it, as far as it still stands.
             let flipped: Reading = self.window.read(&self.extent, |cell| match cell.state {
                 _ if !beside.as_ptr_range().contains(&std::ptr::from_ref(cell)) && !cell.shows() => false,
+                _ if cell.elides => true,
                 _ if cell.form == Form::Text && cell.char.is_whitespace() && was_apart(cell) => true,
                 State::Returnable => self.sole_hider(cell).is_some_and(|(hider, _)| hider == run),
                 _ if cell.is_soft() && sight.run_of(cell.slot.chain) == run => {

@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use super::sight::{NOBODY, Sight};
+use super::sight::Sight;
 use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
 use crate::local::{Op, Slot, Slots};
 
@@ -19,10 +19,8 @@ impl<'a> Sight<'a> {
     /// Each comes with how many *breaks* lie on the way: places where the numbering of slots breaks off, or their marks
     /// change. That bounds a walk.
     pub fn walk(self, mut point: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
-        let view = self.view;
         let mut next = move || {
-            let mut piece =
-                if forward { view.stretch_after(point, NOBODY) } else { view.stretch_before(point, NOBODY) }?;
+            let mut piece = self.next_stretch(point, forward)?;
             let Slots { start, end, .. } = piece.slots;
             match (piece.visible, forward) {
                 (true, true) => piece.slots.end = end.min((start + 1).next_multiple_of(SHOWN_A_PIECE)),
@@ -113,9 +111,12 @@ impl<'a> Sight<'a> {
                 let op = mark.op(m);
                 let same_kind = || marks.live(other).filter(|twin| twin.kind == mark.kind).map(|twin: Mark| twin.op(n));
                 mark.kind == MarkKind::Excuse
+                    || match view.standing(op) {
+                        Standing::Absent => true,
+                        Standing::InEffect => false,
+                        _ => view.is_dead(mark.kind, op) || (mark.kind == MarkKind::Delete && self.overlooks(op)),
+                    }
                     || same_kind().any(|twin| twin == op)
-                    || view.standing(op) == Standing::Absent
-                    || view.is_dead(mark.kind, op)
                     || (mark.kind == MarkKind::Delete && same_kind().any(|twin| are_in_a_row(op, twin)))
             })
         };

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use retract_prose::{VALUE_CONTEXT, is_currency, is_line_end};
 use smallvec::SmallVec;
 
-use super::sight::{NOBODY, Sight, State, in_order};
+use super::sight::{Sight, State, in_order};
 use crate::checkout::{Form, MarkList, Point, Stretch};
 use crate::local::Slot;
 
@@ -183,7 +183,7 @@ fn read(sight: Sight, mut point: Point, focus: Focus, forward: bool, cells: &mut
     let (mut hidden, mut number) = (0, if forward { u16::MAX / 2 } else { 0 });
     let mut next = |point, forward| {
         number = number.wrapping_add(1);
-        let stretch = sight.view.stretches(point, forward, NOBODY).next()?;
+        let stretch = sight.next_stretch(point, forward)?;
         Some((if forward { stretch.end() } else { stretch.start() }, stretch, number))
     };
     while let Some((beyond, stretch, number)) = next(point, forward) {

@@ -6,6 +6,7 @@ mod cases;
 mod choosing;
 mod claims;
 mod crowd;
+mod drafts;
 mod edit_work;
 mod forks;
 mod formed;

@@ -18,7 +18,7 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{MarkKind, MarkList, OpSet, Standing, View};
 use crate::history::Tracks;
-use crate::local::{Aside, ChainIx, Effect, Link, Op, Target};
+use crate::local::{Aside, ChainIx, Effect, Link, Op, Target, count_step};
 use crate::rules::key_before;
 
 /// Asking the graph costs this much, besides its walk.
@@ -182,6 +182,8 @@ pub(super) struct Lens<'a> {
     /// The operations that depend on others.
     standings: RefCell<FxHashMap<Op, Standing>>,
     begun: RefCell<FxHashMap<Op, bool>>,
+    /// The covers out of effect that heirs uphold, or not.
+    upheld: RefCell<FxHashMap<Op, bool>>,
     /// Whether each target stood taken back.
     odd: RefCell<FxHashMap<u32, bool>>,
     /// Neighbouring characters mostly share their writer and their marks.
@@ -204,8 +206,8 @@ impl View<'_> {
 
 impl<'a> Lens<'a> {
     pub fn new(past: &'a Past<'a>, when: When<'a>) -> Self {
-        let (standings, begun, odd, last, verdicts) = Default::default();
-        Self { past, when, standings, begun, odd, last, verdicts }
+        let (standings, begun, upheld, odd, last, verdicts) = Default::default();
+        Self { past, when, standings, begun, upheld, odd, last, verdicts }
     }
 
     pub fn view(&self) -> View<'a> {
@@ -264,20 +266,30 @@ impl<'a> Lens<'a> {
         }
     }
 
+    /// Many lines of heirs can lead to one, so each is followed once.
     fn is_upheld(&self, op: Op) -> bool {
-        let mut line = Edits::from_elem(op, 1);
-        while let Some(op) = line.pop() {
-            match self.standing(op) {
-                Standing::InEffect => return true,
-                Standing::Absent => {}
-                Standing::Withdrawn | Standing::Reverted => {
-                    let known = self.past.view.marks().heirs(op);
-                    line.extend_from_slice(known);
-                    line.extend(self.supposed_heirs(op).iter().copied().filter(|heir| !known.contains(heir)));
+        let heir = |op: Op, index: usize| {
+            let known = self.past.view.marks().heirs(op);
+            known.get(index).or_else(|| self.supposed_heirs(op).get(index - known.len())).copied()
+        };
+        // Each with how many of its heirs have been tried.
+        let (mut line, mut next) = (Vec::new(), Some(op));
+        loop {
+            if let Some(op) = next {
+                let known = self.upheld.borrow().get(&op).copied();
+                match known.ok_or_else(|| self.standing(op)) {
+                    Ok(true) | Err(Standing::InEffect) => break,
+                    Ok(false) | Err(Standing::Absent) => {}
+                    Err(Standing::Withdrawn | Standing::Reverted) => line.push((op, 0)),
                 }
             }
+            let Some((last, tried)) = line.last_mut() else { return false };
+            (next, *tried) = (heir(*last, *tried), *tried + 1);
+            count_step();
+            self.upheld.borrow_mut().extend(line.pop_if(|_| next.is_none()).map(|(op, _)| (op, false)));
         }
-        false
+        self.upheld.borrow_mut().extend(line.into_iter().map(|(op, _)| (op, true)));
+        true
     }
 
     /// Whether some edits saw the start of a colleague's row of keys that an operation goes on with. Nobody wrote half a word.

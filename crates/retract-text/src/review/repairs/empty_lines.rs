@@ -8,9 +8,10 @@ use retract_prose::is_line_end;
 
 use super::Repairer;
 use super::lines::{
-    MOST_CELLS, MOST_ENDS, cells_among, covering, edits_of, ends_from, is_erased, one, showed, spaces_at,
+    MOST_CELLS, MOST_ENDS, by_age, cells_among, covering, edits_of, ends_from, is_erased, one, showed, spaces_at,
 };
 use super::strip::{Cell, Shows, cells_from};
+use crate::change::Role;
 use crate::checkout::{Form, Standing, View};
 use crate::local::Op;
 use crate::review::lens::{Lens, Past, When};
@@ -38,7 +39,10 @@ impl Repairer<'_> {
             return;
         }
         self.decided.extend(line.shown.iter().map(|cell| (cell.slot, Shows::No)));
-        let (needs, targets) = self.conditions_of(edits, None);
+        // If someone has split the line above, these ends are that line's again once the split goes.
+        let above = spaces_at(view, offset).0.start.checked_sub(1).map(|end| view.history.writer(view.slot_at(end).0));
+        let above = above.filter(|op| view.history.run_of(op.chain).opening.role == Role::Edits);
+        let (needs, targets) = self.conditions_of(by_age(view, edits.into_iter().chain(above)), None);
         self.decide(covering(&line.shown), &needs, &targets);
     }
 }

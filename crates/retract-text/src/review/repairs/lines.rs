@@ -23,7 +23,7 @@ pub(super) const MOST_ENDS: usize = 16;
 impl Repairer<'_> {
     /// Ends the line at a seam with at most a `gap` of ends, if nobody has put the texts on its two sides together.
     pub(super) fn part_lines(&mut self, offset: u32, gap: Option<usize>) {
-        let Some(mut joint) = Joint::at(self.view, offset) else { return };
+        let Some(mut joint) = Joint::at(self.view, offset, |op| self.turned.holds(op)) else { return };
         joint.in_a_row = joint.in_a_row.min(gap.unwrap_or(MOST_ENDS));
         let graph = &self.view.history.graph;
         let found = When::After(graph.heads.iter().map(|&head| graph.op(head)).collect());
@@ -79,15 +79,25 @@ impl<'v> Joint<'v> {
         sides.iter().all(|side| side.is_some_and(|c| !is_line_end(c))).then_some(spaces)
     }
 
-    pub fn at(view: View<'v>, offset: u32) -> Option<Self> {
+    /// An end that stands taken back counts if it `is_turning`, was on the page of whoever wrote a side, or is all there is.
+    pub fn at(view: View<'v>, offset: u32, is_turning: impl Fn(Op) -> bool) -> Option<Self> {
         let spaces = Self::room_at(view, offset)?;
         let typists =
             LazyCell::new(|| [spaces.start - 1, spaces.end].map(|at| view.history.writer(view.slot_at(at).0)));
-        let counts =
+        let pages = LazyCell::new(|| Past::new(view));
+        let pages = LazyCell::new(|| typists.map(|typist| Lens::new(&pages, When::After(one(typist)))));
+        let is_draft = |it: &Cell| {
+            (is_line_end(it.char) && view.standing(it.writer) == Standing::Reverted)
+                && !(is_turning(it.writer) || pages.iter().any(|page| showed(page, it)))
+                && !view.marks().of_kind(it.marks, it.slot.n, MarkKind::Keep).any(|op| view.acts(MarkKind::Keep, op))
+        };
+        let stood =
             |it: &Cell| !is_erased(view, it) || typists.iter().any(|&typist| was_erased_under(view, it, typist));
+        let all = Vec::from_iter(cells_among(view, spaces.clone()).filter(|it| is_line_end(it.char) && stood(it)));
+        let has_others = all.iter().any(|it| !is_draft(it));
+        let counts = |it: &Cell| stood(it) && !(has_others && is_draft(it));
         let gap = || cells_among(view, spaces.clone()).filter(|it| it.form == Form::Text && counts(it));
-        let ends = cells_among(view, spaces.clone()).filter(|it| is_line_end(it.char) && counts(it));
-        let ends = Vec::from_iter(ends.take(MOST_ENDS));
+        let ends = Vec::from_iter(all.into_iter().filter(counts).take(MOST_ENDS));
         ends.first()?;
         let row = gap().filter(|it| it.shows == Shows::No).skip_while(|it| !is_line_end(it.char));
         let in_a_row = row.take_while(|it| is_line_end(it.char)).take(MOST_ENDS).count();
@@ -149,7 +159,9 @@ impl<'v> Joint<'v> {
         // Keys that erase a line may join it to the next on their way. Only where they end counts.
         let has_cut_end =
             |op: &Op| self.ends.iter().flat_map(|end| deleters(view, end)).any(|cut| run(cut) == run(*op));
+        // One that stands taken back may have found them joined by work that does too.
         let erasures = self.sides.iter().flat_map(|it| deleters(view, it));
+        let erasures = erasures.filter(|&op| view.standing(op) != Standing::Reverted);
         all.extend(erasures.filter(|op| !has_cut_end(op)).map(|op| When::Before(one(op))));
         let unwritten = self.ends.iter().filter(|end| view.standing(end.writer) != Standing::InEffect);
         let ends_own_line = |end: &Cell| {

@@ -26,6 +26,8 @@
 //! raced one of the latest 64 such turns judges the words where the two met, for some 20 ms at a time, and writes those
 //! repairs in a change of its own (`raced_words.rs`). What it does not reach stays marked.
 //!
+//! The undo of an old revert first writes the holds that later edits have left out (`rules/earlier.rs`), and is judged with those.
+//!
 //! A choice or a settlement looks each new word of its result up among those that people meant to write (`written.rs`),
 //! and parts it or makes it whole (`review/whole_words.rs`).
 //!
@@ -52,6 +54,7 @@ mod strip;
 mod tiling;
 mod written;
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -144,16 +147,13 @@ impl Document {
     }
 
     fn plan_repairs(&mut self, held: &[Target], lifted: &[Target], kept: &[Ops]) -> Judged {
-        let (view, mut holds, mut decided) = (self.view(), Vec::new(), Decided::default());
+        let (view, turn) = (self.view(), Turn { held, lifted, undone: None });
+        let mut holds = view.holds_against(turn);
         for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
             let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
             holds.extend(view.missing_holds(target).into_iter().map(hold));
         }
-        for slot in holds.iter().flat_map(|hold| hold.operation.repaired()) {
-            let shows = view.fragment(view.point_before(slot).at).visible();
-            decided.insert(slot, if shows { Shows::Yes } else { Shows::No });
-        }
-        let (history, turn) = (&self.history, Turn { held, lifted, undone: None });
+        let (history, decided) = (&self.history, view.held_by(&holds));
         let rest = |target: &Target| {
             let edits = without(&Ops::normalize(history.target_ops(target)), kept).into();
             Some(Target { edits, ..*target }).filter(|it| !it.edits.is_empty())
@@ -173,8 +173,9 @@ impl Document {
             present.suppose_levels(history, if begins { levels } else { &[] }, watch);
         };
         let turn = Turn { held, lifted, undone: Some(undone) };
-        let (repairs, _) = present.repairs_after(history, turn, Decided::default(), suppose);
-        repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
+        let holds = present.view(history).holds_against(turn);
+        let (repairs, _) = present.repairs_after(history, turn, present.view(history).held_by(&holds), suppose);
+        holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
 }
 
@@ -214,12 +215,16 @@ impl Checkout {
             return Judged::default();
         }
         let short_end = ShortEnd::of(self.view(history));
-        suppose(self, true, &mut Watch::patches(&mut patches));
+        let mut watch = Watch::patches(&mut patches);
+        suppose(self, true, &mut watch);
+        let held = self.view(history).overruled_by(&decided);
+        self.suppose_marks(history, held.iter().copied(), &mut watch);
         let view = self.view(history);
         let seams = view.seams_near(&patches, disturbed.as_deref());
         let ends = [seams.iter().min(), seams.iter().max()].into_iter().flatten().filter(|_| view.size().chars > 0);
         let places = ends.map(|&offset| view.slot_at(offset.min(view.size().chars - 1)).0.into()).collect();
         let repairs = view.repairs(seams, (turn, short_end), &turned, decided);
+        self.suppose_marks(history, held.iter().map(|&(slot, shows)| (slot, !shows)), &mut Watch::Nothing);
         suppose(self, false, &mut Watch::Nothing);
         (repairs, places)
     }
@@ -251,6 +256,30 @@ fn changed_ranges(patches: &Patches) -> Vec<Range<u32>> {
 }
 
 impl View<'_> {
+    /// The holds that edits have left out against what a turn brings back.
+    fn holds_against(self, turn: Turn) -> Vec<Decision> {
+        let going = LazyCell::new(|| Turn { lifted: &[], ..turn }.edits(self.history));
+        let holds = turn.lifted.iter().flat_map(|target| self.holds_against_undo(target, &going));
+        holds.map(|operation| Decision { operation, links: Vec::new() }).collect()
+    }
+
+    /// What some holds mark stays as it shows now.
+    fn held_by(self, holds: &[Decision]) -> Decided {
+        let shows = |slot| if self.fragment(self.point_before(slot).at).visible() { Shows::Yes } else { Shows::No };
+        holds.iter().flat_map(|hold| hold.operation.repaired()).map(|slot| (slot, shows(slot))).collect()
+    }
+
+    /// The text that shows otherwise than is decided, with whether it is to show.
+    fn overruled_by(self, decided: &Decided) -> Vec<(Slot, bool)> {
+        let mut all = Vec::from_iter(decided.iter().map(|(&slot, &shows)| (slot, shows == Shows::Yes)));
+        all.retain(|&(slot, shows)| {
+            let fragment = self.fragment(self.point_before(slot).at);
+            fragment.form() == Form::Text && fragment.visible() != shows
+        });
+        all.sort_by_cached_key(|&(slot, _)| self.order(self.point_before(slot)));
+        all
+    }
+
     fn foreseen(self, held: &[Target]) -> Option<Kept<Foreseen>> {
         let (ground, foreseen) = self.shelf().repairs(held)?;
         (foreseen.short_end == ShortEnd::of(self)).then_some((ground.carried(self, None)?.0, foreseen))

@@ -58,7 +58,7 @@ impl View<'_> {
         let hides_end = |room: &Range<u32>| {
             let after = gap_start(self, room.start).into_iter().flat_map(|from| self.stretches(from, true, &none));
             let is_inside = |it: &Stretch| !it.visible || it.slots.each().all(|slot| history.char(slot) == ' ');
-            after.take(MOST_STRETCHES).take_while(is_inside).any(|it| has_end(it.slots))
+            after.take_while(is_inside).any(|it| has_end(it.slots))
         };
         let due = |offset| match Joint::room_at(self, offset) {
             Some(room) => hides_end(&room).then(|| self.slot_at(room.end).0),
@@ -189,7 +189,7 @@ impl View<'_> {
     /// What ends the line at an offset, if neither a racing writer nor anyone else has had the two sides together.
     fn parted_line(self, racer: Op, offset: u32) -> Option<RacedLine> {
         let (history, past) = (self.history, Past::new(self));
-        let joint = Joint::at(self, offset)?;
+        let joint = Joint::at(self, offset, |_| true)?;
         let edits = joint.edits();
         (!joint.was_one_line(&past, [When::After(one(racer))].into_iter())).then_some(())?;
         let about = joint.sides.iter().map(|it| it.writer).max_by(|a, b| history.by_age(a, b))?;
