@@ -259,7 +259,8 @@ impl Node {
             |peer: &PeerId| machines.insert(self.member(*peer).map(|it| &it.profile.machine).ok_or(*peer));
         let told = self.clocks.sources.iter().filter(|(_, source)| source.told.is_some()).map(|(peer, _)| *peer);
         let voters = Vec::from_iter(told.filter(&mut is_first));
-        let silent = self.contacts.adjacent.iter().copied().filter(is_first).count();
+        // A new lane's ring has no other machine yet, which does not make its own clock the median.
+        let silent = self.contacts.adjacent.iter().copied().filter(is_first).count().max(voters.is_empty().into());
         let knew = self.clocks.time_at(0).is_some();
         // A peer of this machine reads the same wall clock, so it can only pass on a time that it has kept.
         if let Some(offset_ms) = self.clocks.vote(&voters, silent).filter(|_| is_kept || !voters.is_empty()) {

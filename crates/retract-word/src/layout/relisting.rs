@@ -136,7 +136,6 @@ impl Lists<'_> {
         match [above.peek().copied(), below].map(|other| self.kin(line, other?)) {
             [Some(Kin::OwnList), _] | [_, Some(Kin::OwnList)] => return None,
             [None, Some(Kin::Alike(new) | Kin::Peer(new))] => return Some(new),
-            [_, Some(Kin::Alike(new))] if self.takes_up_a_count(line, new) => return Some(new),
             _ => {}
         }
         // The items of a clause come between it and the next, and may be a list of their own.
@@ -153,13 +152,6 @@ impl Lists<'_> {
             }
         }
         outermost
-    }
-
-    /// Whether a list begins below a line, and not with 1. It then goes on from the list above, whose next number it has already.
-    fn takes_up_a_count(&self, line: usize, (list, level): Listed) -> bool {
-        let usual = self.map.level(list, level.into()).map(|it| it.start);
-        self.map.lists[list as usize].restarts[usize::from(level)].or(usual) > Some(1)
-            && self.lines[..line].iter().rev().take(REACH).all(|it| it.look.list != Some((list, level)))
     }
 
     /// Its sub-clauses follow it, where the other list has a level for them. Each is indented as the nearest there.
