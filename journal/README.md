@@ -12,12 +12,16 @@ that has been overtaken says so at its top.
 | **Text and reverts** | | |
 | A revert raises a number on a run, and copies no text. | [undo-design](undo-design.md), [steps-as-targets](steps-as-targets.md), [restore-is-a-revert](restore-is-a-revert.md) | Current |
 | Each edit writes what must survive any revert of another run. | [claims](claims.md), [claims-second-round](claims-second-round.md), [rows-and-spaces](rows-and-spaces.md), [passing-claims](passing-claims.md), [rows-read-as-typed](rows-read-as-typed.md) | Current. It replaced the five edit rules of undo-design. |
+| Edits watch only the latest reverted runs, and an older revert's undo writes the holds. | [old-drafts](old-drafts.md) | Current |
+| A race is judged once, where its two sides meet. | [judging-once](judging-once.md) | Current |
+| An undo lifts only what its step holds, by a model without levels. | [model-of-steps](model-of-steps.md) | Current |
 | Merge whole words in place of characters. | [words-as-the-unit](words-as-the-unit.md), [model-of-reverts](model-of-reverts.md), [word-engine](word-engine.md), [switch-put-off](switch-put-off.md) | **Replaced.** It never ran on a peer. |
 | Moved text keeps its characters, and a paragraph owns its line end. | [moves](moves.md), [paragraphs](paragraphs.md), [the-last-line](the-last-line.md) | Current |
 | Reports are worked out on demand, and mark what nobody has read. | [review](review.md), [whole-words-in-choices](whole-words-in-choices.md), [words-by-their-own-rows](words-by-their-own-rows.md), [checking-each-result](checking-each-result.md), [revert-by-clause](revert-by-clause.md) | Current |
 | A change is named by its hash, and is the same whichever peer builds it. | [change-format](change-format.md), [resends](resends.md), [old-bases](old-bases.md) | Current |
 | Agents edit by quote, and delete only what they have read. | [agent-tools](agent-tools.md), [word-diff](word-diff.md), [reading-contracts](reading-contracts.md), [writes-by-clause](writes-by-clause.md), [safe-defaults](safe-defaults.md) | Current |
 | Keep the Word file, store its words, and patch its XML. | [word-files](word-files.md), [word-reply-remainder](word-reply-remainder.md) | Current |
+| A rewrite knows what its view added, and moves sentences. | [rewrites-from-views](rewrites-from-views.md) | Current |
 | Comments, acceptances and versions are changes like any other. | [comments-and-acceptances](comments-and-acceptances.md) | Current |
 | **The cluster** | | |
 | One log serves all documents, with a second list to tell damage from a torn write. | [log](log.md), [alarms-for-saved-edits](alarms-for-saved-edits.md) | Current |
@@ -28,7 +32,7 @@ that has been overtaken says so at its top.
 | A server runs a whole peer on each core, behind one address and one folder. | [lanes](lanes.md) | Current |
 | Holders agree on the one change that a key stands for, but not for reverts. | [one-key-one-change](one-key-one-change.md), [reverts-need-no-quorum](reverts-need-no-quorum.md), [keyed-creates](keyed-creates.md) | Current. It replaced merging the copies afterwards. |
 | One secret signs all tokens, and a removal beats what had not seen it. | [peer-links](peer-links.md), [access](access.md), [identity](identity.md) | Current |
-| One function decides access, by records that travel with the revocations. | [matters-and-walls](matters-and-walls.md) | Current |
+| One function decides access, by records that travel with the revocations. | [matters-and-walls](matters-and-walls.md), [groups-and-accounts](groups-and-accounts.md) | Current |
 | No run's date decides a sweep or a revocation. | [no-dates](no-dates.md) | Current. It replaced correcting wrong clocks. |
 | One format level lets a cluster upgrade a machine at a time. | [format-level](format-level.md), [handing-on](handing-on.md) | Current |
 | **Serving** | | |
@@ -36,6 +40,7 @@ that has been overtaken says so at its top.
 | An edit reads by stretches, and a late key steps back once. Rules that read less had more faults. | [cheaper-edits](cheaper-edits.md) | Current |
 | A revert is planned once, and its report can come later. Busy cores are what makes it slow. | [quick-reverts](quick-reverts.md), [kept-findings](kept-findings.md), [reverts-first](reverts-first.md), [where-the-time-goes](where-the-time-goes.md) | Current |
 | Under overload, serve by rank and refuse with a time. | [overload](overload.md), [share-of-the-workers](share-of-the-workers.md), [work-limits](work-limits.md) | Current |
+| A question to all servers has an owner, a deadline and a budget. | [floods-of-questions](floods-of-questions.md) | Current |
 | The browser has no engine, and is told exactly where its keys went. | [live-protocol](live-protocol.md), [editor-sync](editor-sync.md), [exact-patches](exact-patches.md), [editor-marks](editor-marks.md), [receipts](receipts.md) | Current. Exact patches replaced guessing. |
 | Clients leave a silent or sick peer, and stay with a busy one. | [reconnect-storms](reconnect-storms.md), [sick-machines](sick-machines.md), [client-retries](client-retries.md), [own-writes](own-writes.md) | Current |
 | The queue comes from stored summaries, and an index only proposes documents. | [across-contracts](across-contracts.md) | Current |
