@@ -123,7 +123,8 @@ impl Process {
         let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
         let release = Release { level: config.level, ..Release::this() };
         let memory_budget_bytes = config.tuning.memory_budget_bytes / config.cores;
-        let tuning = Tuning { memory_budget_bytes, ..config.tuning.clone() };
+        let overdraft_bytes = config.tuning.overdraft_bytes / config.cores;
+        let tuning = Tuning { memory_budget_bytes, overdraft_bytes, ..config.tuning.clone() };
         let settings = retract_sync::Config {
             me: profile,
             join,

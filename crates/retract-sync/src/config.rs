@@ -32,6 +32,9 @@ pub struct Tuning {
     pub grace_ms: u64,
     /// Idle documents leave memory, least recently used first, while the loaded ones take more than this.
     pub memory_budget_bytes: usize,
+    /// Documents in use may take this much more, or a quarter of the budget, before a client's load of a long one waits. A push
+    /// waits at twice that, and the load of a short one at four times.
+    pub overdraft_bytes: usize,
     /// A document that nobody uses for this long leaves memory, whatever the budget.
     pub idle_ms: u64,
     /// While the loaded documents take more than this, those with a short history leave after a fifteenth of that
@@ -82,6 +85,7 @@ impl Default for Tuning {
             patience_ms: 1_500,
             grace_ms: 300_000,
             memory_budget_bytes: 512 << 20,
+            overdraft_bytes: 128 << 20,
             idle_ms: 120_000,
             resting_bytes: 8 << 20,
             copy_bytes: 1 << 20,

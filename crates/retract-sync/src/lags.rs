@@ -175,6 +175,9 @@ impl Node {
         while let Some((rank, number, (doc, peer))) = self.agenda.lags.first_in_line_after(passed) {
             if !self.has_room_to_pull(rank, peer) {
                 passed = Place::InLine(rank, peer, u64::MAX);
+            } else if self.awaits_room(doc) {
+                // The pushes that wait with it would turn a repair's room into a client's.
+                self.agenda.lags.move_to((doc, peer), Place::Resting(self.now.steady_ms + LAG_GRACE_MS));
             } else if self.needs_pull((doc, peer)) {
                 if !self.admit(Errand::Fetching, doc, peer) {
                     let number = if self.is_outsize(doc) { number + 1 } else { u64::MAX };

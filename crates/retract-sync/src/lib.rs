@@ -24,7 +24,7 @@
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
 //! | Documents in and out of memory | `loading`, `snapshots` | `residency`, `jobs` |
 //! | Clients' requests that wait | | `requests`, `reverts`, `authors`, `companions`, `survey`, `holdings`, `waiting`, `status` |
-//! | What is left to do, for the node and for its caller | `context` | `agenda`, `actions` |
+//! | What is left to do, for the node and for its caller | `context` | `agenda`, `actions`, `rota` |
 
 mod access;
 mod actions;
@@ -81,6 +81,7 @@ mod residency;
 mod reverts;
 mod revocations;
 mod roster;
+mod rota;
 mod runs;
 mod saving;
 mod sickness;

@@ -259,6 +259,7 @@ impl Node {
         self.do_woken_chores();
         self.store_evidence();
         self.start_waiting_loads();
+        self.start_awaited_loads();
         if self.agenda.lags.due {
             self.start_background_pulls();
         }

@@ -213,7 +213,7 @@ impl Node {
         if self.needs_upgrade(doc) {
             return Some(Err(retract_text::Error::NeedsUpgrade.into()));
         }
-        if !self.ensure_loaded(doc) {
+        if !self.ensure_loaded_for(request.owner, doc) {
             self.with(doc, Replica::await_load);
             let overdue = self.now.steady_ms - request.started_ms >= OPENING_MS;
             return overdue.then_some(Err(Error::Busy("the document is taking too long to load")));

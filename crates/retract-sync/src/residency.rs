@@ -1,5 +1,6 @@
 //! Which documents are in memory, and whose turn it is to load, take a snapshot or leave.
 
+mod loads;
 mod room;
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
@@ -7,11 +8,12 @@ use std::collections::{BTreeMap, VecDeque, btree_map};
 use retract_store::{DocKey, Request, Stored};
 use retract_text::Version;
 
+use self::loads::Loads;
 use self::room::Room;
 pub(crate) use self::room::{Errand, Lease};
 use crate::jobs::{Product, SnapshotPlan, Work};
 use crate::replica::{Activity, Eviction, Haste, Inbox, Replica};
-use crate::{Action, DocId, JobResult, Level, Node, Time};
+use crate::{Action, DocId, JobResult, Level, Node, Owner, Time};
 
 /// How many documents load at once for no client: to learn what they hold, or to be compacted.
 const BACKGROUND_LOADS: usize = 8;
@@ -32,6 +34,7 @@ pub(crate) struct Residency {
     /// What the other lanes of the process leave unused of their budgets.
     spare_bytes: usize,
     pub room: Room,
+    loads: Loads,
     to_snapshot: VecDeque<DocId>,
     /// One of `to_snapshot` may be able to start.
     pub snapshots_due: bool,
@@ -63,12 +66,9 @@ impl Node {
         }
     }
 
-    /// Says whether the document is in memory, and starts loading it if not.
+    /// Says whether the document is in memory. If not, it is loaded as soon as there is room.
     pub(crate) fn ensure_loaded(&mut self, doc: DocId) -> bool {
-        self.with(doc, Replica::ensure_loaded).unwrap_or_else(|| {
-            self.ensure_replica(doc);
-            true
-        })
+        self.ensure_loaded_for(Owner::PEER, doc)
     }
 
     /// Forgets the document, on disk too.
@@ -78,6 +78,7 @@ impl Node {
         self.agenda.census.remove(doc);
         self.agenda.changes.note_altered(doc);
         self.agenda.residency.room.note_weight(doc, 0);
+        self.agenda.residency.loads.note_end(doc, 0);
         self.twins.remove(doc);
         self.keeping.forget(doc);
     }
@@ -110,6 +111,7 @@ impl Node {
         self.enter(now);
         match result.0 {
             Product::Built { doc, built } => {
+                self.agenda.residency.loads.note_end(doc, built.document.memory_bytes());
                 let inbox = self.with(doc, |replica, cx| replica.on_built(cx, *built));
                 self.after_load(doc, inbox.unwrap_or_default());
             }
@@ -188,6 +190,7 @@ impl Node {
                 self.drop_copy(doc);
             }
         }
+        self.review_loads();
         // Only now, since it evicts documents too.
         self.examine_some();
     }

@@ -102,6 +102,12 @@ impl Replica {
         is_new
     }
 
+    /// For a load that has not begun, and whose requests have gone. Says whether nothing else waited for it.
+    pub fn call_off_load(&mut self) -> bool {
+        let is_unwanted = |loading: &mut Loading| loading.inbox.is_empty() && !loading.wants_snapshot;
+        !self.summary_is_old && self.ongoing().loading.take_if(is_unwanted).is_some()
+    }
+
     pub fn is_queued(&self) -> bool {
         self.ongoing.as_ref().and_then(|ongoing| ongoing.loading.as_ref()).is_some_and(|loading| loading.is_queued)
     }

@@ -67,6 +67,10 @@ pub(crate) struct Room {
 }
 
 impl Room {
+    pub fn is_admitted(&self, doc: DocId) -> bool {
+        self.errands.iter().any(|taken| taken.docs.contains_key(&doc))
+    }
+
     pub fn note_weight(&mut self, doc: DocId, bytes: usize) {
         if bytes >= HEAVY_BYTES {
             self.weights.insert(doc, bytes);
@@ -181,9 +185,9 @@ impl Node {
         if self.loaded(doc).is_some() {
             return self.ensure_loaded(doc);
         }
-        // Whether it may overtake depends on who waits for it.
+        // Whether it may overtake depends on who waits for it. Nor may it wait for a client's room, which the asker may be holding.
         let is_another_asker = self.docs.get(&doc).is_some_and(Replica::is_queued)
-            && self.is_outsize(doc)
+            && (self.is_outsize(doc) || self.awaits_room(doc))
             && !self.agenda.residency.room.waiting.contains(&(doc, peer));
         if self.with(doc, |replica, _| replica.queue_load()) == Some(true) || is_another_asker {
             self.agenda.residency.room.waiting.push_back((doc, peer));

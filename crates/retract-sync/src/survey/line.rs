@@ -1,9 +1,10 @@
 //! The questions that wait for the [budget](super::budget). Their owners take turns, and what waits too long is refused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use super::Asker;
 use super::report::SURVEY_MS;
+use crate::rota::Rota;
 use crate::wire::Question;
 use crate::{DocId, Error, Node, Owner, Query, Ticket};
 
@@ -43,9 +44,7 @@ impl Entry {
 
 #[derive(Default)]
 pub(super) struct Line {
-    /// The keys of `entries`, whose turn is next first.
-    order: VecDeque<Owner>,
-    entries: BTreeMap<Owner, VecDeque<Entry>>,
+    entries: Rota<Entry>,
     owners: BTreeMap<Asker, Owner>,
     /// They have yet to be told.
     refused: Vec<Asker>,
@@ -61,45 +60,27 @@ impl Line {
     }
 
     pub fn join(&mut self, owner: Owner, entry: Entry) {
-        let own = self.entries.get(&owner).map_or(0, VecDeque::len);
+        let own = self.entries.count_of(owner);
         let room = if entry.is_a_step() { 2 } else { 1 };
         if own >= room * MOST_OF_ONE_OWNER || self.owners.len() >= room * MOST_WAITING {
             return self.refused.push(entry.asker);
         }
         self.owners.insert(entry.asker, owner);
-        self.order.extend((!self.entries.contains_key(&owner)).then_some(owner));
-        self.entries.entry(owner).or_default().push_back(entry);
+        self.entries.push(owner, entry);
     }
 
     /// Says whether it was waiting.
     pub fn leave(&mut self, asker: Asker) -> bool {
-        let entries = self.owners.remove(&asker).and_then(|owner| self.entries.get_mut(&owner));
-        entries.map(|entries| entries.retain(|it| it.asker != asker)).is_some()
+        self.owners.remove(&asker).map(|owner| self.entries.retain_of(owner, |it| it.asker != asker)).is_some()
     }
 
     fn call(&mut self) -> Option<Entry> {
-        loop {
-            let owner = self.order.pop_front()?;
-            let mut entries = self.entries.remove(&owner).expect("each owner in the order has entries");
-            let Some(entry) = entries.pop_front() else { continue };
-            if !entries.is_empty() {
-                self.order.push_back(owner);
-                self.entries.insert(owner, entries);
-            }
-            self.owners.remove(&entry.asker);
-            return Some(entry);
-        }
+        self.entries.pop_if(|_, _| true).inspect(|entry| _ = self.owners.remove(&entry.asker))
     }
 
     fn take_all(&mut self, is_due: impl Fn(&Entry) -> bool) -> Vec<Asker> {
-        let taken = Vec::from_iter(self.entries.values().flatten().filter(|it| is_due(it)).map(|it| it.asker));
-        taken.iter().for_each(|asker| _ = self.owners.remove(asker));
-        self.entries.retain(|_, entries| {
-            entries.retain(|it| !is_due(it));
-            !entries.is_empty()
-        });
-        self.order.retain(|owner| self.entries.contains_key(owner));
-        taken
+        let taken = self.entries.take_all(is_due).into_iter().map(|entry| entry.asker);
+        taken.inspect(|asker| _ = self.owners.remove(asker)).collect()
     }
 
     pub fn expire(&mut self, now_ms: u64) {

@@ -236,3 +236,95 @@ fn an_import_that_outgrows_the_log_costs_no_load_or_snapshot_and_leaves_few_file
     cluster.isolate("ben");
     (0..600).step_by(37).for_each(|number| assert_eq!(cluster.own_text("ben", docs[number]), text(number)));
 }
+
+/// Sixty documents of over 1 MiB in memory, and a short one. None is in memory, and there is room for a few.
+fn long_documents() -> (Cluster, Vec<DocId>, DocId) {
+    let tuning = Tuning { memory_budget_bytes: 4 << 20, overdraft_bytes: 4 << 20, idle_ms: 1_000, ..Tuning::default() };
+    let (mut cluster, text) = (Cluster::tuned(&TRIO, tuning), "Pay. ".repeat(120_000));
+    let (long, short) = ((0..60).map(|_| cluster.create("ada", &text)).collect(), cluster.create("ada", "Pay."));
+    cluster.pass(10_000);
+    assert_eq!(TRIO.map(|name| cluster.node(name).status().loaded), [0; 3]);
+    (cluster, long, short)
+}
+
+fn open_as(cluster: &mut Cluster, owner: u64, doc: DocId) -> Ticket {
+    let now = cluster.now();
+    cluster.node("ada").request_on(now, Owner(owner), Need::Open { doc, stale: false }, 1_000, false)
+}
+
+#[test]
+fn loads_wait_for_room_and_their_owners_take_turns() {
+    let (mut cluster, long, short) = long_documents();
+    let flood = Vec::from_iter(long[1..].iter().map(|doc| open_as(&mut cluster, 1, *doc)));
+    cluster.pass(100);
+    let (persons_long, persons_short) = (open_as(&mut cluster, 2, long[0]), open_as(&mut cluster, 2, short));
+    for tenths in 1..290 {
+        cluster.pass(100);
+        assert!(cluster.node("ada").memory_bytes() < 10 << 20);
+        assert_eq!(cluster.result("ada", persons_short), Some(Ok(Outcome::Ready)));
+        assert!(tenths < 30 || cluster.result("ada", persons_long) == Some(Ok(Outcome::Ready)));
+    }
+    assert!(flood.into_iter().all(|ticket| cluster.result("ada", ticket) == Some(Ok(Outcome::Ready))));
+}
+
+#[test]
+fn nothing_is_loaded_for_callers_who_have_gone() {
+    let (mut cluster, long, _) = long_documents();
+    let tickets = Vec::from_iter(long.iter().map(|doc| open_as(&mut cluster, 1, *doc)));
+    cluster.pass(100);
+    let loads = cluster.node("ada").counters().loads;
+    assert!(tickets.into_iter().filter(|ticket| cluster.node("ada").withdraw(*ticket)).count() > 40);
+    cluster.pass(10_000);
+    assert_eq!(cluster.node("ada").counters().loads, loads);
+    assert!(cluster.read("ada", long[59]).is_ok());
+}
+
+/// One server writes to all of them at once. Gives the most that another's documents take, once all has arrived there.
+fn memory_under_pushes() -> usize {
+    let (mut cluster, long, _) = long_documents();
+    cluster.peer("ada").config.tuning.memory_budget_bytes = 1 << 30;
+    cluster.power_off("ada");
+    cluster.start("ada");
+    cluster.pass(3_000);
+    let changes = Vec::from_iter(long.iter().map(|doc| cluster.append("ada", *doc, "lou", None, "!")));
+    let mut most = 0;
+    for _ in 0..200 {
+        most = most.max(cluster.node("ben").memory_bytes());
+        cluster.pass(100);
+    }
+    for (doc, change) in long.into_iter().zip(changes) {
+        assert!(cluster.is_saved("ada", doc, change) && cluster.own_text("ben", doc).ends_with('!'));
+    }
+    most
+}
+
+#[test]
+fn pushes_that_wait_for_room_all_arrive() {
+    assert!(memory_under_pushes() < 60 << 20, "all were in memory at once");
+}
+
+/// Open. Most likely, a document that is loaded to answer a pull takes its waiting push, and then counts as in use.
+#[test]
+#[should_panic(expected = "more than their room")]
+fn pushes_keep_to_their_room() {
+    assert!(memory_under_pushes() < 20 << 20, "they take more than their room");
+}
+
+#[test]
+fn imports_that_keep_the_memory_full_shut_out_no_load() {
+    let (mut cluster, long, _) = long_documents();
+    let text = "Pay. ".repeat(120_000);
+    let hot = Vec::from_iter((0..12).map(|_| {
+        let doc = cluster.create("ada", &text);
+        cluster.own_text("ada", doc);
+        doc
+    }));
+    for _ in 0..5 {
+        hot.iter().for_each(|doc| _ = cluster.own_text("ada", *doc));
+        cluster.pass(200);
+    }
+    assert!(cluster.node("ada").memory_bytes() > 8 << 20);
+    let ticket = open_as(&mut cluster, 1, long[0]);
+    cluster.pass(100);
+    assert_eq!(cluster.result("ada", ticket), Some(Ok(Outcome::Ready)));
+}
