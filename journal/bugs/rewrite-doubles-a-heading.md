@@ -11,3 +11,6 @@ that the writer never had.
 objects, and brings no number. In a text, a title that shares the old one's words is a title however it looks (`is_retitled`).
 
 Tests: the two of `retract-peer/tests/api/word/rewriting.rs` on clauses, `a_longer_run_in_title_replaces_the_old_one` and `one_other_word_in_a_short_line_changes_only_that`.
+
+The tester of this fix found a fault in it: the new body `English Law` replaced the heading `Governing Law`, since it had as many words and shared half of them.
+One line in the place of a title and its body is now a body (`word_short_body_replaces_its_heading.py`).

@@ -215,11 +215,13 @@ export class Cluster {
       ...(peer.front && { url: peer.front }),
     };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
-    const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
+    const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: "pipe" });
     this.children.push(child);
+    let logged = "";
+    child.stderr.on("data", (bytes: Buffer) => (logged = (logged + bytes.toString()).slice(-1000)));
     const printed = await new Promise<Buffer>((resolve, reject) => {
       child.stdout.once("data", resolve);
-      child.once("exit", (code) => reject(new Error(`${name} did not start: exit code ${code}`)));
+      child.once("close", (code) => reject(new Error(`${name} did not start: exit code ${code}\n${logged}`)));
     });
     const profile = JSON.parse(printed.toString()) as { address: string };
     Object.assign(peer, { url: `http://${http}`, listen: profile.address || listen, pid: child.pid });

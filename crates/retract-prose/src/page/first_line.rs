@@ -49,16 +49,19 @@ impl Page {
         let restates = |first: &str| {
             let (Some(was), Some(now)) = (lines(own).next(), lines(first).next()) else { return false };
             let count = own.split_whitespace().count();
-            let is_reworded = replaced_words(own, first)
-                .is_some_and(|replaced| 2 * replaced <= count || replaced == 1 && goes_on_alike);
+            let is_title =
+                self.mark_at(clause.span.chars.start).is_some_and(|it| it.heading.is_some()) || was.is_caption();
+            // One line in the place of a title and its body is a body, whatever words it shares with the title.
+            let is_body = is_title && old_next.is_some() && new_next.is_none();
+            let is_reworded = !is_body
+                && replaced_words(own, first)
+                    .is_some_and(|replaced| 2 * replaced <= count || replaced == 1 && goes_on_alike);
             let words_start = was.marker.as_ref().map_or(0, |marker| own.len() - marker.rest.len());
             let stop = own.match_indices(". ").find(|(at, _)| *at > words_start);
             let has_its_start = stop.is_some_and(|(at, stop)| first.starts_with(&own[..at + stop.len()]));
             let has_typed_number = self.number_of(clause).is_some()
                 && was.marker.is_some()
                 && own.split_whitespace().next() == first.split_whitespace().next();
-            let is_title =
-                self.mark_at(clause.span.chars.start).is_some_and(|it| it.heading.is_some()) || was.is_caption();
             let is_new_title = is_title
                 && !was.is_stopped()
                 && !now.is_stopped()
