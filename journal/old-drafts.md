@@ -73,3 +73,12 @@ So the aim of twice a new document's cost is missed by far.
 1. Let the tree jump over drafts, as `tree/skipping.rs` does over idle slots, and let digests leave out unwatched deletions. That removes the linear part.
 2. Have a server write an old undo's holds for the edits that raced it. Then no run need be watched, and an edit costs what it does in a new document. The same would serve two old drafts that are both undone, which now show side by side.
 3. Pass over the markers of reverted moves, and over drafts in `review/`, whose line repairs still count them among 20,000 slots.
+
+## What its tester found
+
+Two wrong texts are new with this design, and both need a draft with eight later reverted runs. One take-back of an author can be enough for that.
+
+- An edit is out while the old draft returns, and then comes back itself: `is not not liable`, with no mark (`revert_two_undos_double_a_not_after_a_sweep.py`). The undo writes holds only for edits that are in effect.
+- The old undo races an edit: `60 45 days` (`revert_old_undo_that_races_an_edit_shows_both.py`).
+
+The second point above would mend both. We keep the design, since the bugs that it mends needed only two drafts and a plain revert.

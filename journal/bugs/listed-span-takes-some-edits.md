@@ -14,4 +14,5 @@
 
 - **Tests:** `tests::spans::a_listed_span_*` and `a_replica_takes_a_listed_span_*` in the engine, and `a_listed_span_waits_for_all_the_edits_that_named_one_base`.
 - **Cost:** two new refusals, both 409 `missing_changes`. A peer finds the listed edits as the first that reached it, so it refuses if a later edit of the run overtook one of them on the way. And a peer of an earlier release refuses such a span.
+- **The tester of this fix** found that such a `first` ignored the span's `last`, and so took later edits too. With any other `last` than the listed one it now means the run's start (`a_span_from_a_listed_first_ends_at_the_last_that_is_given`).
 - **Left:** a run that an earlier release began is listed as it was, since stored replies must not change. It cannot go on, but a peer that has lacked its edits since before the upgrade still takes a part.

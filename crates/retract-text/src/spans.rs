@@ -80,6 +80,16 @@ impl Document {
         })
     }
 
+    /// With a last change other than the one that was listed, a listing also stands for its run's opening.
+    fn listed_up_to(&self, listed: Target, last: &ChangeId) -> Result<Target, Error> {
+        let (history, run) = (&self.history, listed.run);
+        let end = |ops: &Ops| history.id(history.lv(Op { chain: ops.chain, seq: ops.end - 1 }));
+        let is_part = self.view().steps_in(&listed).iter().any(|ops| end(ops) > *last);
+        let seen = self.span_target(&history.id(history.lv(history.opening(run))), last)?.edits;
+        let seen = seen.into_iter().filter(|ops| ops.start < ops.end).filter_map(|ops| self.trimmed(run, ops));
+        Ok(Target { run, edits: Ops::normalize(seen.chain(listed.edits.into_iter().filter(|_| !is_part))), own: false })
+    }
+
     /// Without an opening or a close at its ends.
     fn trimmed(&self, run: RunIx, ops: Ops) -> Option<Ops> {
         let closes = matches!(self.history.effects(Op { chain: ops.chain, seq: ops.end - 1 }), [Effect::Close { .. }]);
@@ -204,7 +214,7 @@ impl Document {
             return Err(Error::BadSelection("the first and the last change are in different runs"));
         }
         if let Some(listed) = self.listed_edits(first) {
-            return listed;
+            return self.listed_up_to(listed?, last);
         }
         let ((_, first_lv), (end, last_lv)) = (history.find_change(first)?, history.find_change(last)?);
         let run = self.find_edit_run(first.run)?;

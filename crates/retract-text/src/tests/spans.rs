@@ -49,6 +49,22 @@ fn a_listed_span_holds_just_the_edits_that_its_run_had_however_that_goes_on() {
 }
 
 #[test]
+fn a_span_from_a_listed_first_ends_at_the_last_that_is_given() {
+    let mut document = created("a b c d e");
+    let (run, _, Selection::Span { first: early, .. }) = listed_after(&mut document, 2) else { unreachable!() };
+    let [third, fourth, _] =
+        [4, 6, 8].map(|at| document.splices(run, None, &[Splice { at, delete: 1, insert: "Y" }]).id);
+    let late = document.listed_first(&document.run(run).unwrap()).unwrap();
+    for first in [early, late] {
+        for (last, wanted) in [(third, "a b c Y Y"), (fourth, "a b c d Y")] {
+            let mut document = document.clone();
+            document.revert(&Selection::Span { first, last }, &fresh("reviewer"), None).unwrap();
+            assert_eq!(document.text(), wanted);
+        }
+    }
+}
+
+#[test]
 fn a_replica_takes_a_listed_span_once_it_has_all_those_edits_in_any_order() {
     let mut here = created("a b c");
     let (run, base) = (here.start("agent"), here.version());
