@@ -7,7 +7,7 @@ Someone who changed none of them read every diff that removes or alters a line o
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `retract-traffic/tests/stories/passing/keep-puts-no-soft-space-in-a-sum.txt` | It expects `trust power Discount`, and no longer `power trust Discount`. | As strict, and the sum is still checked. The old order was not shown to be wrong: the rules changed, and the test followed. |
-| `backspaces-and-a-splice-differ-in-an-aged-clause.txt` | It moved from the open stories to the passing ones, and expects `50.7% 14.` where it had `50.7%.` | Doubtful. The two ways of typing now agree, but on the worse text: Lee had deleted the `waive` that replaced `14`, and the revert leaves a stray `14` behind his figure. It should not count as mended without a word on that. |
+| `backspaces-and-a-splice-differ-in-an-aged-clause.txt` | It moved from the open stories to the passing ones, and expects `50.7% 14.` where it had `50.7%.` | Doubtful. The two ways of typing now agree, but on the worse text: Lee had deleted the `waive` that replaced `14`, and the revert leaves a stray `14` behind his figure. It should not count as mended without a word on that. (It is now among the marked stories, which claim no right text.) |
 | `retract-sim/src/stories/all_saved.rs` | A revert of an agent's clause need no longer succeed while a laptop is out of reach. | The old demand was wrong, since that state can hide a guest's saved edit. The price is more refusals, which [the bug's entry](../bugs/guests-work-on-a-laptop-is-overlooked.md) admits. |
 | `retract-sync/tests/take_backs.rs` | The model writes the new levels, and asks what each step had seen. | The old model had the engine's faults. The new one still mirrors the engine, so it shows only that replicas agree with those rules. The independent `steps.rs` has no races between different steps, and allows 61 stories of five steps to differ. |
 | `retract-peer/tests/api/firm/log.rs` | Lines of `createDoc` are left out of its checks of who logs what, and of the matter. | A little looser. That line now names its document, and a new assertion requires it. Nothing there checks its matter, or that it is written once. |
