@@ -45,6 +45,14 @@ def found(folder, key=KEY, binary=R):
     return ["--max-level", str(level_of(LAST))] if folder in HELD else []
 
 
+class Process(subprocess.Popen):
+    def send_signal(self, sig: int) -> None:
+        """Its threads run on for a moment after SIGSTOP, so this waits for them."""
+        super().send_signal(sig)
+        if sig == signal.SIGSTOP and self.returncode is None:
+            os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
 class Peer(dict):
     """A server, or with `owner` a laptop. Its attributes are also its items, as in what `up` and the API tell of a peer.
 
@@ -93,7 +101,7 @@ class Peer(dict):
             "join": ",".join(peer.get("advertise") or peer["listen"] for peer in self.join),
         }
         line = [word for flag, value in flags.items() if value for word in ("--" + flag, value)]
-        self.process = subprocess.Popen(
+        self.process = Process(
             [*before, binary, "peer", *line, *(found(self.dir, self.key, binary) if self.listen else []), *more],
             stdout=subprocess.DEVNULL,
             stderr=stderr or open(self.dir + ".log", "a"),

@@ -10,6 +10,7 @@ import { expect } from "vitest";
 import { Client, line } from "../src/api/client";
 import type { AuthorKind, Doc, DocCreated, EditReply, RunOpened, Splice } from "../src/api/types";
 import { freeAddress } from "../../clients/typescript/test/ports";
+import { sendSignal } from "../../clients/typescript/test/signals";
 
 interface Peer {
   name: string;
@@ -98,7 +99,7 @@ export class Cluster {
   }
 
   signal(index: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT" | "SIGHUP"): void {
-    process.kill(this.peers[index]!.pid, signal);
+    sendSignal(this.peers[index]!.pid, signal);
   }
 
   /** Resolves once the process is gone. */

@@ -12,6 +12,7 @@ import { setTimeout } from "node:timers/promises";
 import { onTestFinished } from "vitest";
 
 import { freePorts } from "./ports.js";
+import { sendSignal } from "./signals.js";
 
 const binary = process.env.RETRACT_BIN ?? join(import.meta.dirname, "../../../target/debug/retract");
 
@@ -49,7 +50,7 @@ export async function startCluster(backedUp?: string) {
     token: (author: string, kind: string) =>
       execFileSync(binary, ["token", "--key", key_file, "--author", author, "--kind", kind], { encoding: "utf8" }),
     fail(peer: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
-      process.kill(peers[peer]!.pid, signal);
+      sendSignal(peers[peer]!.pid, signal);
       if (signal === "SIGSTOP") paused.push(peers[peer]!.pid);
     },
   };
