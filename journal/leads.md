@@ -2,6 +2,15 @@
 
 What is known of causes and next steps, beyond [the known issues](../docs/known-issues.md). Most of it is a guess that nobody has tested.
 
+**What the latest fixes left.**
+- The two doubled wordings after an old undo come first: [old drafts](old-drafts.md) has the next step. Aged seed 83000099 is new and untraced.
+- Not analysed: a restore's undo may bring back a run although a revert stands. Write; Bob reverts; Ann undoes; Cy reverts; Ann restores the first version; Ann is taken back; Cy undoes Ann's undo; Cy is taken back; the restore is undone.
+- A repeated `restore` can warn only if the folder remembers which documents it has as of a move. Comparing with the moved copy warns falsely of current ones.
+- A move between lanes writes a document twice, and `store_cores` leaves the search index out of the room that it asks for. 87 MiB grew by 179.
+- Seen once each on a crowded machine, and not traced: a browser test's peer exited with 1 at its start (the tools now keep its log), "clients3-14" pasted a copy, and two end-to-end tests saw a revoked token honoured.
+- The simulator's floods on 66 and 200 servers run only with `--ignored`. They compare idle bytes for each link, since the total stayed 2.3 times as high. Nobody else has checked that change, and 200 was not run after it.
+- Tests on real peers fail by the hundred while builds saturate the disk. `TMPDIR=/dev/shm` avoids that.
+
 **Reverts.** The seeds are in [the counts at da1f4160](counts-after-the-holds.md), and what is left of the judge's false alarms [here](judge-false-alarms.md). Seeds from 91,002,200 are still unseen.
 - A hold keeps restored text for good if a third run's value holds it (`is_third_runs`). It should need that holder instead (aged 71000047).
 - Traced: plain 84001184 (a row goes on over a colleague's edit), 71000582 (a compound across a move).
