@@ -36,6 +36,12 @@ yield_cores() {
     renice -n 19 -p "$BASHPID" >/dev/null
 }
 
+# Builds that share the disk can hold up an fsync for seconds, which a peer rightly takes for a failure of its disk.
+folders_in_memory() {
+    [[ -z ${TMPDIR-} && -w /dev/shm ]] || return 0
+    (($(df -Pk /dev/shm | awk 'NR == 2 { print $4 }') < 8 << 20)) || export TMPDIR=/dev/shm
+}
+
 # Runs a function in a shell of its own, and leaves a line about it in a file.
 run_part() {
     local began=$SECONDS verdict=ok

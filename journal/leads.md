@@ -9,7 +9,7 @@ What is known of causes and next steps, beyond [the known issues](../docs/known-
 - A move between lanes writes a document twice, and `store_cores` leaves the search index out of the room that it asks for. 87 MiB grew by 179.
 - Seen once each on a crowded machine, and not traced: a browser test's peer exited with 1 at its start (the tools now keep its log), "clients3-14" pasted a copy, and two end-to-end tests saw a revoked token honoured.
 - The simulator's floods on 66 and 200 servers run only with `--ignored`. They compare idle bytes for each link, since the total stayed 2.3 times as high. Nobody else has checked that change, and 200 was not run after it.
-- Tests on real peers fail by the hundred while builds saturate the disk. `TMPDIR=/dev/shm` avoids that.
+- Tests on real peers [fail while builds saturate the disk](bugs/builds-stall-the-disk-of-tests.md). Only those in Rust keep their folders in memory.
 
 **Reverts.** The seeds are in [the counts at da1f4160](counts-after-the-holds.md), and what is left of the judge's false alarms [here](judge-false-alarms.md). Seeds from 91,002,200 are still unseen.
 - A hold keeps restored text for good if a third run's value holds it (`is_third_runs`). It should need that holder instead (aged 71000047).
