@@ -63,8 +63,10 @@ fn a_sweep_stops_when_its_token_is_revoked() {
     // Alone, the peer holds its first 48 documents for seconds, waiting to save them.
     [1, 2].into_iter().for_each(|peer| cluster.stop(peer));
     let sweep = string(&ada.post("/v1/sweeps", json!({"author": "drafter", "wait_ms": 0})).body["sweep"]);
-    let reverted = || docs.iter().filter(|doc| admin.get(doc).ok()["text"] == CONTRACT).count();
-    eventually("the sweep is under way", || (reverted() > 0).then_some(()));
+    let is_reverted = |doc: &&String| admin.get(doc).ok()["text"] == CONTRACT;
+    let reverted = || docs.iter().filter(is_reverted).count();
+    // On a busy machine, reading all of them can take longer than those seconds.
+    eventually("the sweep is under way", || docs.iter().find(is_reverted).map(drop));
     admin.post("/v1/tokens/revoke", json!({"token": ada.token, "wait_ms": 0})).status(202);
     let at_revocation = reverted();
     assert!(at_revocation < docs.len());
