@@ -253,3 +253,7 @@ because the load's reviewer waits until the run and its corrections are saved an
 - **Below the edge the slowest 1% are still 76 to 121 ms.** The loops are ready but without their core for 13 to 14% of the time, since commits and workers take a further 18% of the same cores. At 25,000 and a quiet host they were [29 to 41 ms](reverts-first.md#the-early-hold-on-news-taken-out).
 - **Neither memory nor search is the cause.** One run of eadbbd31 at 50,000 with `--memory-mib 8000` took 3,326 ms. One with the search index switched off took 1,303 ms, at 326 µs an edit against 323 to 330 with it, and 3.3 GB against 3.7 to 3.9.
   Full peers hide a cost by batching, so that only shows it to be small. Nobody asked the queue or searched during these runs.
+
+## Before the second round of speed work: 6a2158d7
+
+The question for one quiet 32-core machine: what does the main job at full size wait for now, and in which callers is the processor time spent? The machine that builds the project is too busy to tell.
