@@ -257,3 +257,59 @@ because the load's reviewer waits until the run and its corrections are saved an
 ## Before the second round of speed work: 6a2158d7
 
 The question for one quiet 32-core machine: what does the main job at full size wait for now, and in which callers is the processor time spent? The machine that builds the project is too busy to tell.
+
+Three peers of six cores, 60,000 documents and 4,300 authors, with `WARM=120` at 30,000 and then `RAMP=10 MEASURE=60`. One run each, from the same documents. The release builds had 16 units of code,
+or at 40,000 the usual four and frame pointers. **The host was not quiet:** it took 8 to 14% of the time. No text was wrong, and 174 could not be checked.
+
+| Edits a second | 30,000 | 40,000 | 50,000 |
+| --- | --: | --: | --: |
+| Requests that failed; clients that moved | 0; 9,332 | 1,111; 11,460 | 7,450; 5,579 |
+| Reverts | 224 | 299 | 369 |
+| **A revert,** ms: typical; slowest 1% | | | |
+| shown to half of its clients | 29; 203 | 54; 15,925 | 154; 30,540 |
+| to 90% | 35; 432 | 63; 15,925 | 196; 30,540 |
+| to the last | 35; 1,147 | 65; 15,925 | 210; 34,079 |
+| saved | 42; 250 | 80; 15,991 | 231; 29,491 |
+| **saved and shown** | **44; 1,147** | **81; 15,991** | **252; 34,079** |
+| the same, from when it was really asked | 42; 1,147 | 74; 1,180 | 157; 22,807 |
+| the same by the old count, without those near a move | 36; 171 | 72; 1,770 | 179; 19,530 |
+| with its report | 102; 1,147 | 192; 16,056 | 469; 31,457 |
+| **A keystroke** | 67; 3,211 | 113; 13,894 | 447; 27,656 |
+| µs of a core for an edit | 500 | 400 | 312 |
+| **Share of the 18 cores,** %: computing; in the kernel | 57; 21 | 65; 21 | 63; 19 |
+| idle with the disk busy; idle otherwise | 5; 5 | 4; 3 | 2; 3 |
+| taken by the host | **12** | **8** | **14** |
+| The loops run; wait for their core, % | 63; 15 | 67; 16 | 64; 20 |
+
+**The limit.** The floor at 50,000 took 222 µs an edit on this machine, 27 ms typically and 181 ms for the slowest 1% (15 s). On a quiet one it had taken 169 µs, 3.9 and 33 ms. A revert needs 1 ms more.
+
+**Of the samples** at 40,000, by caller:
+
+| | % |
+| --- | --: |
+| The engine: the rules at an edit's origin; stepping to old bases; receiving; loads; the rest | 13; 3; 4; 3; 13 |
+| `sendto` | 11.5 |
+| glibc's allocator, also when the engine calls it | 9 |
+| TLS handshakes | 7 |
+| `fdatasync`; zstd; the search index | 4; 1.3; 1 |
+
+**Why the last were last.** They waited for others, in two loops that feed themselves.
+
+- Lanes of all three equally busy peers called themselves sick and handed their clients on, or were left as silent. Each move cost a handshake on the loop, by P-384, which rustls offers first with ring.
+  At 30,000 the five slowest reverts were saved within 250 ms, and then waited 1 to 5 s for one peer's clients.
+- From 40,000 on, typists fell seconds behind. The five slowest reverts were asked 15 to 22 s late, since the edits before them were not yet saved, and then took 50 to 160 ms.
+
+**The hottest document,** alone on three one-core peers with timers added, in one run of 70 s. A keystroke took 30 ms typically and 198 for the slowest 1%, and an agent's edit 34 and 897.
+
+| On the three peers | Count | Typical; slowest 1%, ms | In all, s |
+| --- | --: | --: | --: |
+| One key of a person, on the loop | 90,633 | 0.4; 4.4 | 52 |
+| Writing frames to 107 clients | 18,697 | 0.7; 5 | 18 |
+| A preview or report, on a worker at the loop's priority | 51 | 290; 720 | 14 |
+| Waiting for a commit | 20,796 | 0.2; 3 | 8.9 |
+| An agent's request, on the loop | 10,200 | 0.35; 6.2 | 7.5 |
+| An agent's late request, on a copy | 35 | 92; 600 | 4.5 |
+| Copying the document | 78 | 6.7; 23 | 0.6 |
+
+Its edits wait in the loop's queue, which fills whenever a preview or report takes half of the core. An agent that is once 140 ms late stays late, since its request then goes to a copy that gets a tenth of the core.
+A typical revert there takes 0.2 ms to select, 7.7 to plan and apply, 19 to save, and 10 in ticks, queues and the generator.
