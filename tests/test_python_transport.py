@@ -83,6 +83,12 @@ def test_scripted_replies(case: dict[str, Any]) -> None:
         assert list(queries) == case["queries"]
 
 
+def test_letters_beyond_ascii_go_in_utf_8() -> None:
+    with scripted(["saved"]) as (url, bodies, _):
+        Client(url, "token").document("d").rename("Счёт \ud83d")
+    assert "Счёт \\ud83d".encode() in bodies[0]
+
+
 @contextmanager
 def naming(name: str, fitter: str) -> Iterator[tuple[str, list[bool]]]:
     """The URL of a peer that names another in each reply, and whether each of its calls was movable."""

@@ -3,8 +3,6 @@ saved. The Python client's error is not `uncertain`.
 
 `--control` has the proxy answer 502 with that page."""
 
-# open: clients-write-behind-a-proxys-page-is-called-failed
-
 import http.client
 import http.server
 import sys

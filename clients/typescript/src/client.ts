@@ -104,7 +104,7 @@ export class Client {
     } = {},
   ): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
-    return this.#transport.write(["sweeps"], { author, ...options });
+    return this.#transport.write(["sweeps"], { author, ...options, unit: "utf16" });
   }
 
   /**
@@ -113,11 +113,11 @@ export class Client {
    */
   async resumeSweep(sweep: string, options: { unsure?: "take" | "leave"; previewed?: string } = {}): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
-    return this.#transport.post(["sweeps", sweep, "resume"], options);
+    return this.#transport.post(["sweeps", sweep, "resume"], { ...options, unit: "utf16" });
   }
 
   async undoSweep(sweep: string): Promise<Sweep> {
     await this.#transport.leaveCutOffPeer();
-    return this.#transport.write(["sweeps", sweep, "undo"], {});
+    return this.#transport.write(["sweeps", sweep, "undo"], { unit: "utf16" });
   }
 }

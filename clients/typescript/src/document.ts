@@ -27,6 +27,8 @@ export interface RevertOptions {
 }
 
 const unit = "utf16";
+/** Each write that runs beside others adds a version to the next call's URL, so further ones wait their turn. */
+const WRITES_AT_ONCE = 128;
 
 /** The version of the reply that listed a spot, by its `ids`, which a shallow copy of the spot shares. */
 const readAt = new WeakMap<string[], string>();
@@ -48,6 +50,8 @@ export class Document {
   readonly #transport: Transport;
   /** Together they hold every saved write. There are several only after writes that ran side by side. */
   #versions: string[];
+  #writing = 0;
+  readonly #waiting: (() => void)[] = [];
 
   constructor(
     transport: Transport,
@@ -87,6 +91,15 @@ export class Document {
   };
 
   readonly #write = async <T>(path: string[], body: Record<string, unknown>, query: Query = {}): Promise<T> => {
+    if (this.#writing++ >= WRITES_AT_ONCE) {
+      // The caller may reuse its objects meanwhile.
+      body = structuredClone(body);
+      await new Promise<void>((resolve) => this.#waiting.push(resolve));
+    }
+    return this.#writeNow<T>(path, body, query).finally(() => (this.#writing--, this.#waiting.shift()?.()));
+  };
+
+  async #writeNow<T>(path: string[], body: Record<string, unknown>, query: Query): Promise<T> {
     const earlier = this.#versions;
     // An edit waits for its own base, unless it is a repeat.
     const after = this.#written === body.base && !body.key ? undefined : this.#written;
@@ -101,7 +114,7 @@ export class Document {
     const version = nextAfter.get(reply) ?? (reply.saved && !body.dry_run ? named : undefined);
     if (version) this.#versions = [...this.#versions.filter((it) => it !== version && !earlier.includes(it)), version];
     return reply;
-  };
+  }
 
   /** The present text, or that at a version, a change, `name:NAME`, `time:TIME` or `original`. */
   read(at?: string, view?: replies.View): Promise<replies.Doc> {

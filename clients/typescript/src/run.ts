@@ -21,6 +21,12 @@ export type Edit = { note?: string; again?: boolean } & (
   | ({ move: Named } & Placement)
 );
 
+interface EditOptions {
+  base?: string;
+  renumber?: boolean;
+  key?: string;
+}
+
 type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 
 /** The run's version, and the base of a clause that took its place. */
@@ -36,11 +42,18 @@ interface Doubts {
 const isQuote = (edit: Edit) => "find" in edit || "before" in edit || "after" in edit || "add_clause" in edit;
 const isByOffset = (edit: Edit) => !isQuote(edit) && !("text" in edit);
 
-/** An open run. Its calls take effect in the order that they are made, also if they are not awaited one by one. */
+/**
+ * An open run. Its calls take effect in the order that they are made, also if they are not awaited one by one. If an
+ * edit fails, those that wait behind it with offsets into its result are refused.
+ */
 export class Run {
   readonly #write: Write;
   readonly #read: (at: string) => Promise<Doc>;
   #queue: Promise<unknown> = Promise.resolve();
+  /** How many edits the caller has asked for. */
+  #asked = 0;
+  /** Those up to this one were asked for before an earlier one failed, so their offsets count on its text. */
+  #lastMisled = 0;
   /** `version`, while its text is not what this run's edits add up to. */
   #adjusted?: string;
   /** `version`, while its text differs from that in style alone. */
@@ -102,50 +115,63 @@ export class Run {
    * Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. After an `adjusted` reply or a
    * `conflict` over a clause's name they need a `base` that was read, since the run's own has taken in others' changes.
    */
-  async edit(
-    given: Edit[],
-    { base, renumber, key }: { base?: string; renumber?: boolean; key?: string } = {},
-  ): Promise<EditReply> {
+  async edit(given: Edit[], { base, renumber, key }: EditOptions = {}): Promise<EditReply> {
     // The caller may reuse its objects while this call waits for its turn.
     const edits = JSON.parse(JSON.stringify(given)) as Edit[];
+    const turn = ++this.#asked;
     return this.#inTurn(async () => {
-      const onlyQuotes = edits.every(isQuote);
-      const start = this.#keyed.get(key) ?? this.version;
-      if (base === undefined && !onlyQuotes && start === this.version) await this.#checkJumps();
-      let unread = base === undefined && this.#adjusted === start;
-      const whole = edits.findIndex((edit) => "text" in edit && !edit.clause);
-      const onOwnCopy = whole < 0 ? edits : edits.slice(0, whole);
-      const hasOffsets = base === undefined && onOwnCopy.some(isByOffset);
-      if ((unread && !onlyQuotes) || (hasOffsets && this.#restyled === start)) {
-        const message = "this run's text may not be your copy; read the text again, and pass its version as `base`";
-        throw new Refused({ code: "conflict", message, version: this.version }, false);
-      }
-      // Whoever read one clause at another version has not seen what else that holds.
-      const byClause = edits.every((edit) => "text" in edit && edit.clause);
-      unread ||= byClause && this.#adjusted === start;
-      const restyled = this.#restyled === start && (base === undefined || byClause) && whole < 0;
-      const jumps = base === undefined || byClause ? [...this.#jumps] : [];
-      if (byClause && base !== undefined && base !== start) jumps.push([start, base]);
       try {
-        return await this.#send({ edits, renumber }, base ?? start, key, start, { unread, jumps, restyled });
+        return await this.#edit(edits, { base, renumber, key }, turn);
       } catch (error) {
-        if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
-        // The caller has now been told that clauses have other names, and uses those from here on.
-        if (error.code === "conflict") this.version = this.#adjusted = error.version;
-        // The quotes have been edited since their base, and match all the same.
-        if (error.code !== "no_match" || error.edit !== undefined) throw error;
-        // A silent holder may have made an earlier call with the caller's key at that base.
-        if (key && error.unreachable.length) throw error;
-        // A repeat with the caller's key would be given another version, and make another change of it.
-        const present = key ? undefined : error.version;
-        const reply = await this.#send({ edits, renumber }, present, key, start, {
-          unread: true,
-          jumps: [],
-          restyled: false,
-        });
-        return { ...reply, adjusted: true };
+        if (!(error instanceof Unsaved)) this.#lastMisled = this.#asked;
+        throw error;
       }
     });
+  }
+
+  async #edit(edits: Edit[], { base, renumber, key }: EditOptions, turn: number): Promise<EditReply> {
+    const whole = edits.findIndex((edit) => "text" in edit && !edit.clause);
+    const onOwnCopy = whole < 0 ? edits : edits.slice(0, whole);
+    const hasOffsets = base === undefined && onOwnCopy.some(isByOffset);
+    if (hasOffsets && turn <= this.#lastMisled && !this.#keyed.has(key)) {
+      const message = "this edit was not sent, since its offsets count on an earlier one that has failed";
+      throw new Refused({ code: "conflict", message, version: this.version }, false);
+    }
+    const onlyQuotes = edits.every(isQuote);
+    const start = this.#keyed.get(key) ?? this.version;
+    if (base === undefined && !onlyQuotes && start === this.version) await this.#checkJumps();
+    let unread = base === undefined && this.#adjusted === start;
+    if ((unread && !onlyQuotes) || (hasOffsets && this.#restyled === start)) {
+      const message = "this run's text may not be your copy; read the text again, and pass its version as `base`";
+      throw new Refused({ code: "conflict", message, version: this.version }, false);
+    }
+    // Whoever read one clause at another version has not seen what else that holds.
+    const byClause = edits.every((edit) => "text" in edit && edit.clause);
+    unread ||= byClause && this.#adjusted === start;
+    const restyled = this.#restyled === start && (base === undefined || byClause) && whole < 0;
+    const jumps = base === undefined || byClause ? [...this.#jumps] : [];
+    if (byClause && base !== undefined && base !== start) jumps.push([start, base]);
+    // This one says in full what text it leaves. If it fails too, those behind it are refused again.
+    if (whole >= 0 || (base !== undefined && !byClause && !onlyQuotes)) this.#lastMisled = 0;
+    try {
+      return await this.#send({ edits, renumber }, base ?? start, key, start, { unread, jumps, restyled });
+    } catch (error) {
+      if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
+      // The caller has now been told that clauses have other names, and uses those from here on.
+      if (error.code === "conflict") this.version = this.#adjusted = error.version;
+      // The quotes have been edited since their base, and match all the same.
+      if (error.code !== "no_match" || error.edit !== undefined) throw error;
+      // A silent holder may have made an earlier call with the caller's key at that base.
+      if (key && error.unreachable.length) throw error;
+      // A repeat with the caller's key would be given another version, and make another change of it.
+      const present = key ? undefined : error.version;
+      const reply = await this.#send({ edits, renumber }, present, key, start, {
+        unread: true,
+        jumps: [],
+        restyled: false,
+      });
+      return { ...reply, adjusted: true };
+    }
   }
 
   close(): Promise<RunClosed> {

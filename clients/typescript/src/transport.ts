@@ -341,8 +341,9 @@ export class Transport {
       let asked: number | undefined;
       if (answer instanceof Lost) {
         cause = answer.message;
-        if (!(answer instanceof Stranger)) uncertain ||= body !== undefined && answer.sent;
-        else if (++strangers >= Math.max(tried, peers)) throw new RetractError(cause, false);
+        uncertain ||= body !== undefined && answer.sent;
+        if (answer instanceof Stranger && ++strangers >= Math.max(tried, peers))
+          throw new RetractError(cause, uncertain);
         if (answer.overdue)
           [dueMs, deadline] = [undefined, Math.max(deadline, performance.now() + 2 * LONGEST_PAUSE_MS)];
       } else if (answer.reply.error?.code === "missing_changes" && !lacking) {

@@ -3,7 +3,7 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "vitest";
 
-import { Client, type Options, Unreachable, Unsaved } from "../src/index.js";
+import { Client, type Options, type Refused, Unreachable, Unsaved } from "../src/index.js";
 import { startCluster, startRelay } from "./cluster.js";
 
 const FEES = "1. Fees. Pay 💶 within 30 days.\n";
@@ -127,6 +127,42 @@ test("a sweep takes an author back, but not from an invalid date", async () => {
   expect(sweep).toMatchObject({ complete: true, docs: [{ doc: doc.id, state: "reverted" }] });
   expect((await doc.read()).text).toBe(TEXT);
   expect((await owner.undoSweep(sweep.sweep!)).docs).toMatchObject([{ state: "restored" }]);
+});
+
+test("a sweep counts offsets as JavaScript does", async () => {
+  const { doc, lawyer } = await start();
+  const client = lawyer(1);
+  const { version } = await doc.edit("Lengthen", [{ find: "within 30", replace: "within 60" }]);
+  await client.document(doc.id).edit("Correct", [{ find: "60", replace: "45" }], { base: version });
+  const [preview, sweep] = [await client.sweep("drafter", { dry_run: true }), await client.sweep("drafter")];
+  const at = TEXT.indexOf("30");
+  for (const { docs } of [preview, sweep, await client.resumeSweep(sweep.sweep!)])
+    expect(docs).toMatchObject([{ kept: [{ at }, { at }], spots: [{ at }] }]);
+});
+
+test("offsets that wait behind a failed edit are refused, until one names its own text", async () => {
+  const { doc } = await start();
+  const { version } = await doc.read();
+  const [lead, at] = ["Unless excused: ", TEXT.indexOf("30")];
+  await doc.withRun("Queue", async (run) => {
+    const outcomes = await Promise.allSettled([
+      run.edit([
+        { at: 0, insert: lead },
+        { find: "no such words", replace: "" },
+      ]),
+      run.edit([{ at: lead.length + at, delete: 2, insert: "45" }]),
+      run.replace("post", "email"),
+      run.edit([{ move: { at: lead.length, len: 3, to: 0 } }]),
+      run.edit([{ at: 0, insert: "A" }], { base: version }),
+      run.edit([{ at: 1, insert: "B" }]),
+    ]);
+    const codes = outcomes.map((it) => (it.status === "rejected" ? (it.reason as Refused).code : "saved"));
+    expect(codes).toEqual(["no_match", "conflict", "saved", "conflict", "saved", "saved"]);
+    // A caller that has heard of a failure counts without that edit.
+    await expect(run.replace("no such words", "")).rejects.toMatchObject({ code: "no_match" });
+    await run.edit([{ at: 2, insert: "C" }]);
+  });
+  expect((await doc.read()).text).toBe(`ABC${TEXT.replace("post", "email")}`);
 });
 
 test("a reviewer chooses from the readings, and settles what is left", async () => {

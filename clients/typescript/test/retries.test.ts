@@ -191,6 +191,23 @@ test.for([
   expect(asked).toEqual(["behind", "well"]);
 });
 
+test("many writes side by side keep a handle's URLs short, and its next call still comes after all", async () => {
+  const [holds, afters] = [new Map<string, string[]>(), [] as string[][]];
+  const url = await listen((request, response) => {
+    const after = new URL(request.url!, url).searchParams.get("after")?.split(",") ?? [];
+    const version = `v${afters.push(after)}`;
+    holds.set(version, after);
+    response.writeHead(200, { "retract-after": version }).end(table.replies["saved"]!.body);
+  });
+  const doc = new Client(url, "token").document("d");
+  await Promise.all(Array.from({ length: 600 }, () => doc.rename("Terms")));
+  await doc.rename("Last");
+  const held = new Set(afters.at(-1));
+  for (const version of held) holds.get(version)!.forEach((earlier) => held.add(earlier));
+  expect(held.size).toBe(afters.length - 1);
+  expect(Math.max(...afters.map(({ length }) => length))).toBeLessThanOrEqual(256);
+});
+
 test("a handle's calls come after all its saved writes, also those that ran side by side", async () => {
   const afters: (string | null)[] = [];
   const url = await listen((request, response) => {

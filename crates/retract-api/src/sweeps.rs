@@ -1,10 +1,10 @@
 //! A sweep takes back all that one author did in a stretch of time, across the cluster, with one revert per document.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::common::is_default;
-use crate::{Error, Kept, Spot, Time};
+use crate::{Error, Kept, Spot, Time, Unit};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -34,8 +34,20 @@ pub struct SweepRequest {
     #[schema(max_length = 1000)]
     pub reason: String,
     pub key: Option<String>,
+    /// What offsets in the reply count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unit: Unit,
     /// If it is not done by then, the reply is 202 and the work goes on.
     pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadSweep {
+    /// What offsets in the reply count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[param(required = false)]
+    pub unit: Unit,
 }
 
 /// The body of a call that is safe to repeat without a key.
@@ -54,12 +66,15 @@ pub struct ResumeSweep {
     /// The `preview` of the reply that `unsure` answers. Work that has turned up since then stays unsure.
     #[serde(default, skip_serializing_if = "is_default")]
     pub previewed: Option<String>,
+    /// What offsets in the reply count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unit: Unit,
     pub wait_ms: Option<u64>,
 }
 
 impl From<&Wait> for ResumeSweep {
     fn from(wait: &Wait) -> Self {
-        Self { unsure: None, previewed: None, wait_ms: wait.wait_ms }
+        Self { wait_ms: wait.wait_ms, ..Self::default() }
     }
 }
 
@@ -89,12 +104,15 @@ pub struct UndoSweep {
     /// A repeat with the same key leaves what someone has taken back again since the first.
     #[serde(default, skip_serializing_if = "is_default")]
     pub key: Option<String>,
+    /// What offsets in the reply count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unit: Unit,
     pub wait_ms: Option<u64>,
 }
 
 impl From<&Wait> for UndoSweep {
     fn from(wait: &Wait) -> Self {
-        Self { key: None, wait_ms: wait.wait_ms }
+        Self { wait_ms: wait.wait_ms, ..Self::default() }
     }
 }
 

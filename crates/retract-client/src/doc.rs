@@ -67,6 +67,7 @@ impl Doc {
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
+        let _turn = self.written.turn().await;
         let (request, earlier) = (Request::post(&[&["docs", &self.id], path].concat(), body), self.written.after());
         let mut after =
             Vec::from_iter(self.read.after.iter().chain(earlier.iter().filter(|_| !self.read.stale)).cloned());

@@ -22,6 +22,7 @@
 //! ```
 
 mod client;
+mod distance;
 mod doc;
 mod error;
 mod firm;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt as _, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
@@ -13,8 +14,9 @@ use reqwest::{Method, Response, StatusCode};
 use retract_api as api;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::distance::{Distance, MOST_ALLOWED, slowest_answer};
 use crate::progress::Progress;
 use crate::tried::{Keys, Tried};
 use crate::{Error, Result};
@@ -28,6 +30,8 @@ const QUICKEST_PULSE: Duration = Duration::from_millis(100);
 /// Any peer leads to all the others, so a few are enough to start from.
 const MOST_SEEDS: usize = 8;
 const PROBES_AT_ONCE: usize = 64;
+/// A client that looks for any sign of life asks one more peer each time that this has passed.
+const STAGGER: Duration = Duration::from_millis(100);
 /// A write goes at once only to a peer that has answered within this time.
 const FRESH: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -194,6 +198,7 @@ pub(crate) struct Transport {
     seeds: Arc<Urls>,
     /// The peer that gave the last answer, the pulse that this has earned it, and when.
     last_answer: Arc<Mutex<(String, Duration, Option<Instant>)>>,
+    distance: Distance,
     keys: Arc<Mutex<Keys>>,
 }
 
@@ -220,6 +225,7 @@ impl Transport {
             is_trusted: Arc::new(|| true),
             seeds: urls.clone(),
             last_answer: Arc::default(),
+            distance: Distance::default(),
             keys: Arc::default(),
             urls,
         })
@@ -332,9 +338,12 @@ impl Transport {
     ) -> Result<Answer<T>> {
         let (sending, writes) = (PER_BYTE * request.body.len() as u32, request.method != Method::GET);
         let terms = Terms { writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
+            .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
+        bearer.set_sensitive(true);
         let movable = self.movable();
-        let first: Answer<T> =
-            self.persist(terms, tried, |url, read, tried| self.attempt(url, read, request, tried, &movable)).await?;
+        let attempt = |url, read, tried| self.attempt(url, read, (request, &bearer), tried, &movable);
+        let first: Answer<T> = self.persist(terms, tried, attempt).await?;
         if !first.unsaved || first.is_alone {
             return Ok(first);
         }
@@ -342,8 +351,8 @@ impl Transport {
         let has_waited = request.wait.is_none_or(|wait| wait >= USUAL_WAIT);
         let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first) };
         let read = Progress::default();
-        let second = self.attempt(other, read.clone(), request, Tried { in_doubt: true, ..Tried::default() }, &movable);
-        match read.unless_quiet(terms.wait + OVERDUE + sending, second).await {
+        let second = attempt(other, read.clone(), Tried { in_doubt: true, ..Tried::default() });
+        match read.unless_quiet(terms.wait + OVERDUE + sending + self.distance.allowance(), second).await {
             Some(Ok(second @ Answer { unsaved: false, .. })) => {
                 self.prefer(&second.url);
                 Ok(second)
@@ -391,7 +400,7 @@ impl Transport {
 
     /// Whether a peer is ready, and the mark of its machine.
     async fn health(&self, url: &str) -> Option<(bool, Option<HeaderValue>)> {
-        let reply = self.http().get(format!("{url}/v1/health")).timeout(2 * PULSE).send().await.ok()?;
+        let reply = self.probe(url, 2 * PULSE + self.distance.allowance()).await?;
         let machine = reply.headers().get(api::headers::MACHINE).cloned();
         Some((serde_json::from_slice::<api::Health>(&reply.bytes().await.ok()?).ok()?.ready, machine))
     }
@@ -428,12 +437,13 @@ impl Transport {
         F: Future<Output = Result<T>>,
     {
         let Terms { writes, sending, wait } = terms;
-        let mut deadline = Instant::now() + self.patience;
+        let first_began = Instant::now();
+        let mut deadline = first_began + self.patience;
         let mut pause = *PAUSES.start();
         let mut key = lock(memory).clone();
         let mut lacking: Option<Error> = None;
         let (mut strangers, mut left) = (0, Vec::new());
-        let (mut tried, mut gave_up, mut uncertain, mut has_left) = (0, false, false, false);
+        let (mut tried, mut uncertain, mut has_left) = (0, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
         let mut may_be_overdue = self.handler.is_none() && !self.patience.is_zero();
@@ -448,14 +458,19 @@ impl Transport {
             if writes && hurried && !key.tries().resent && !self.is_present(&url).await {
                 self.demote(&url);
                 lock(&self.seeds).sort_by_key(|each| *each == url);
-                gave_up = true;
+                if !self.distance.has_heard_since(first_began) && !self.any_answers(deadline).await {
+                    return Err(Error::Unreachable { url, cause: "it does not answer".into(), sent: false });
+                }
                 left.push(url);
                 self.move_on(&left, false).await;
                 continue;
             }
-            let (began, earned) = (Instant::now(), self.pulse(&url));
-            let (pulse, limit) = if hurried { (earned, earned) } else { (PULSE, PATIENCE) };
-            let read = Progress::default();
+            let (began, allowance) = (Instant::now(), self.distance.allowance());
+            let pulse = if hurried { self.pulse(&url) } else { PULSE };
+            let least = if hurried { pulse } else { self.patience.min(PATIENCE).max(slowest_answer(is_secure(&url))) };
+            // A health call queues behind the upload.
+            let limit = least.max(allowance) + sending.min(MOST_ALLOWED);
+            let (read, mut is_silent) = (Progress::default(), false);
             // The caller may drop this call at any moment.
             *lock(memory) = Tried { in_doubt: true, ..key.clone() };
             let error = tokio::select! {
@@ -463,9 +478,12 @@ impl Transport {
                 result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone(), key.clone())) => match result {
                     Some(Err(error)) if error.is_transient() => error,
                     // A proxy may have put its own page in the place of a peer's answer.
-                    Some(Err(Error::Invalid(cause))) if strangers + 1 < tried.max(peers) => {
-                        (strangers, key.in_doubt) = (strangers + 1, writes);
-                        Error::Unreachable { url: url.clone(), cause, sent: false }
+                    Some(Err(Error::Invalid(cause))) => {
+                        strangers += 1;
+                        if strangers >= tried.max(peers) {
+                            return Err(marked(Error::Invalid(cause), writes));
+                        }
+                        Error::Unreachable { url: url.clone(), cause, sent: writes }
                     }
                     // The first peer would make the write at the heal, though the caller was told of a refusal.
                     Some(Err(error)) if key.is_pending && !key.in_doubt && !key.alone => error,
@@ -474,7 +492,7 @@ impl Transport {
                         lacking.insert(error).clone()
                     }
                     Some(result) => {
-                        self.note_answer(url.clone(), began.elapsed(), gave_up || earned > PULSE);
+                        self.note_answer(url.clone(), began.elapsed());
                         let Err(refusal) = result else { return result };
                         lock(memory).clone_from(&key);
                         if refusal.is_from_cut_off_peer()
@@ -489,10 +507,10 @@ impl Transport {
                     None => Error::silent(&url),
                 },
                 () = self.until_silent(&url, &read, pulse, limit), if self.handler.is_none() => {
-                    gave_up = true;
+                    is_silent = true;
                     Error::silent(&url)
                 }
-                () = until_overdue(&read, wait + OVERDUE + sending), if may_be_overdue => {
+                () = self.until_overdue(&read, wait + OVERDUE + sending), if may_be_overdue => {
                     may_be_overdue = false;
                     // The other kept connections may have been forgotten with this one.
                     *lock(&self.http) = pool(&self.tls, &self.proxy);
@@ -504,7 +522,7 @@ impl Transport {
                 (uncertain, error.code() == Some(api::Code::CutOff), error.retry_after());
             if asked.is_some() {
                 // The peer lives, is slow, and has yet to say anything about the request.
-                self.note_answer(url.clone(), began.elapsed(), gave_up || earned > PULSE);
+                self.note_answer(url.clone(), began.elapsed());
                 tried -= 1;
             }
             uncertain |= writes && error.is_uncertain();
@@ -527,6 +545,10 @@ impl Transport {
             if matches!(error, Error::Unreachable { .. }) {
                 lock(&self.seeds).sort_by_key(|each| *each == url);
             }
+            if is_silent && hurried && !self.distance.has_heard_since(first_began) && !self.any_answers(deadline).await
+            {
+                return Err(marked(error, was_sent));
+            }
             // Otherwise the peer has named others.
             if asked.is_none() && tried < peers && self.urls().first() == next_in_turn.as_ref() {
                 left.push(url);
@@ -546,20 +568,35 @@ impl Transport {
         }
     }
 
-    /// One slow answer may have been a long wait. If it follows a peer's silence, the client `seems_far` from them all,
-    /// and stays that patient until an answer is quick.
-    fn note_answer(&self, url: String, took: Duration, seems_far: bool) {
-        let most = if seems_far && took > PULSE / 2 { PATIENCE / 2 } else { PULSE };
-        *lock(&self.last_answer) = (url, (took * PULSE_MARGIN).clamp(QUICKEST_PULSE, most), Some(Instant::now()));
+    fn note_answer(&self, url: String, took: Duration) {
+        self.distance.note_answer(took);
+        *lock(&self.last_answer) = (url, (took * PULSE_MARGIN).clamp(QUICKEST_PULSE, PULSE), Some(Instant::now()));
     }
 
     async fn is_present(&self, url: &str) -> bool {
         let is_fresh = matches!(&*lock(&self.last_answer), (last, _, Some(at)) if last == url && at.elapsed() < FRESH);
-        is_fresh || self.handler.is_some() || self.answers(url, 2 * PULSE).await
+        is_fresh || self.handler.is_some() || self.probe(url, 2 * PULSE + self.distance.allowance()).await.is_some()
     }
 
-    async fn answers(&self, url: &str, limit: Duration) -> bool {
-        self.http().get(format!("{url}/v1/health")).timeout(limit).send().await.is_ok()
+    async fn probe(&self, url: &str, limit: Duration) -> Option<Response> {
+        let asked = Instant::now();
+        let reply = self.http().get(format!("{url}/v1/health")).timeout(limit).send().await.ok()?;
+        self.distance.note_health(asked.elapsed());
+        Some(reply)
+    }
+
+    /// After a first silence, which may be the peer's or the line's. The first answer measures the line.
+    async fn any_answers(&self, deadline: Instant) -> bool {
+        let urls = Vec::from_iter(self.urls().iter().take(PROBES_AT_ONCE).cloned());
+        let limit = deadline.saturating_duration_since(Instant::now()).max(slowest_answer(is_secure(&urls[0])));
+        let ask = |(place, url): (usize, String)| async move {
+            sleep(STAGGER * place as u32).await;
+            while self.probe(&url, limit).await.is_none() {
+                sleep(jitter(*PAUSES.end())).await;
+            }
+        };
+        let mut asking = FuturesUnordered::from_iter(urls.into_iter().enumerate().map(ask));
+        timeout(limit, asking.next()).await.is_ok()
     }
 
     fn pulse(&self, url: &str) -> Duration {
@@ -573,9 +610,19 @@ impl Transport {
         loop {
             sleep(pulse).await;
             let asked = Instant::now();
-            if !self.answers(url, limit).await && !read.has_passed_since(asked) {
+            if self.probe(url, limit).await.is_none() && !read.has_passed_since(asked) {
                 return;
             }
+        }
+    }
+
+    /// Ends if no byte of a reply has come within `limit`, and what the line adds, although health calls are answered.
+    async fn until_overdue(&self, read: &Progress, limit: Duration) {
+        let began = Instant::now();
+        sleep(limit).await;
+        sleep(self.distance.allowance()).await;
+        if read.has_passed_since(began) || !self.distance.has_heard_since(began) {
+            std::future::pending().await
         }
     }
 
@@ -583,7 +630,7 @@ impl Transport {
         &self,
         url: String,
         read: Progress,
-        request: &Request,
+        (request, bearer): (&Request, &HeaderValue),
         tried: Tried,
         movable: &Movable,
     ) -> Result<Answer<T>> {
@@ -594,11 +641,8 @@ impl Transport {
             true => &request.clone().query(&api::Tries { resent: tries.resent && !is_alone, alone: is_alone }),
             false => request,
         };
-        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
-            .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
-        bearer.set_sensitive(true);
         let mut headers = HeaderMap::from_iter([
-            (AUTHORIZATION, bearer),
+            (AUTHORIZATION, bearer.clone()),
             (CONTENT_TYPE, HeaderValue::from_static("application/json")),
         ]);
         if let Some(Ok(peer)) = tried.peer.filter(|_| tries.alone).map(HeaderValue::try_from) {
@@ -614,7 +658,8 @@ impl Transport {
         let mut response: Response = match &self.handler {
             Some(handler) => {
                 let mut call = http::Request::new(body);
-                let uri = request.path.parse().map_err(|_| Error::Invalid("a name is too long".into()))?;
+                let uri =
+                    request.path.parse().map_err(|_| api::Error::new(api::Code::BadRequest, "a name is too long"))?;
                 (*call.method_mut(), *call.uri_mut(), *call.headers_mut()) = (method, uri, headers);
                 handler(call).await.into()
             }
@@ -657,15 +702,6 @@ fn pool(tls: &rustls::ClientConfig, proxy: &Option<reqwest::Proxy>) -> reqwest::
         .connect_timeout(CONNECT_TIMEOUT)
         .build()
         .expect("the settings are valid")
-}
-
-/// Ends if no byte of a reply has come within `limit`.
-async fn until_overdue(read: &Progress, limit: Duration) {
-    let began = Instant::now();
-    sleep(limit).await;
-    if read.has_passed_since(began) {
-        std::future::pending().await
-    }
 }
 
 /// The error in a reply that is not a success.

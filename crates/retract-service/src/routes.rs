@@ -147,7 +147,7 @@ fn sweeping(table: &mut Table) {
     table.call("POST /v1/sweeps", "sweep", sweeps::start).goes(Certain)
         .about("Take back an author's runs in every document, or preview that").body::<SweepRequest>().saves::<Sweep>(200);
     table.call("GET /v1/sweeps/{sweep}", "readSweep", sweeps::read)
-        .about("A sweep's progress and report").reply::<Sweep>();
+        .about("A sweep's progress and report").query::<ReadSweep>().reply::<Sweep>();
     table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume).goes(Certain)
         .about("Do what is left of a sweep").body::<ResumeSweep>().saves::<Sweep>(200);
     table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo).goes(Certain)

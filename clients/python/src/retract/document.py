@@ -1,6 +1,7 @@
 """The calls that concern one document."""
 
 import base64
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime
@@ -13,6 +14,8 @@ from .run import Edit, Run, form
 from .transport import AFTER, Json, Transport
 
 # What a peer answers when it lacks a version, a run or the whole document.
+# Each write that runs beside others adds a version to the next call's URL, so further ones wait their turn.
+WRITES_AT_ONCE = 128
 LACKING = ("missing_changes", "not_found")
 # The attribute in which a spot keeps the version of the reply that listed it.
 READ_AT = "_read_at"
@@ -49,6 +52,7 @@ class Document:
         self._transport = transport
         # Together they hold every saved write. There are several only after writes that ran side by side.
         self._versions = dict.fromkeys([written] if written else [])
+        self._turns = threading.Semaphore(WRITES_AT_ONCE)
 
     @property
     def _written(self) -> str | None:
@@ -79,6 +83,10 @@ class Document:
             raise
 
     def _write(self, *path: str, **body: Any) -> Json:
+        with self._turns:
+            return self._write_now(*path, **body)
+
+    def _write_now(self, *path: str, **body: Any) -> Json:
         earlier = list(self._versions)
         # An edit waits for its own base, unless it is a repeat.
         after = None if earlier == [body.get("base")] and not body.get("key") else ",".join(earlier)

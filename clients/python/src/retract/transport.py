@@ -32,8 +32,14 @@ PULSE = 0.75
 PULSE_MARGIN = 4
 QUICKEST_PULSE = 0.1
 LONGEST_PAUSE = 0.5
-# A client that is far from every peer waits this long at most.
-SLOWEST_PULSE = 7.5
+# On a long line every limit grows by this many round trips: a new connection takes up to three before its answer.
+ROUND_TRIPS = 4
+# Neither the line nor an upload on it adds more seconds to a health call's limit.
+MOST_ALLOWED = 7.5
+# A client that has yet to hear from any peer allows for round trips this long.
+LONGEST_ROUND_TRIP = 2.2
+# A client that looks for any sign of life asks one more peer each time that this has passed.
+STAGGER = 0.1
 CONNECT_TIMEOUT = 5
 PROBES_AT_ONCE = 64
 # A write goes at once only to a peer that has answered within this many seconds.
@@ -122,6 +128,9 @@ class Transport:
         # The peer that gave the last answer, and the pulse that this has earned it.
         self._last = "", PULSE
         self._answered_at = -math.inf
+        # The line's round trip, and when a peer last answered any call.
+        self._round_trip: float | None = None
+        self._heard_at = -math.inf
         self._keys: dict[tuple[str, ...], _Tries] = {}
         self._patience = patience
         self._accept_unsaved = accept_unsaved
@@ -151,7 +160,9 @@ class Transport:
 
     def _post(self, path: Sequence[str], after: str | None, body: Json, tries: _Tries) -> Json:
         route = _route(path) + (f"?{urlencode({'after': after})}" if after else "")
-        return self._call("POST", route, json.dumps(_given(body), default=_milliseconds).encode(), tries)
+        # An escape takes six bytes. Only half of a surrogate pair needs one, and the peer then says what is wrong.
+        text = json.dumps(_given(body), default=_milliseconds, ensure_ascii=False)
+        return self._call("POST", route, text.encode(errors="backslashreplace"), tries)
 
     def write(self, path: Sequence[str], key: str | None = None, after: str | None = None, **body: Any) -> Json:
         """A key that was sent before goes on where that call left off."""
@@ -212,16 +223,18 @@ class Transport:
 
     def _health(self, url: str) -> Json:
         """Empty without a peer's answer."""
+        if not (reply := self._probe(url, 2 * PULSE + self._allowance())):
+            return {}
         try:
-            reply = self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=2 * PULSE))
             health = json.loads(reply.data)
-        except (HTTPError, ValueError):
+        except ValueError:
             return {}
         return {**health, "machine": reply.headers.get("Retract-Machine")} if isinstance(health, dict) else {}
 
     def _call(self, method: str, route: str, body: bytes | None, tries: _Tries) -> Json:
-        deadline, pause, tried, strangers = time.monotonic() + self._patience, 0.02, 0, 0
-        uncertain = gave_up = has_left = False
+        first_began = time.monotonic()
+        deadline, pause, tried, strangers = first_began + self._patience, 0.02, 0, 0
+        uncertain = has_left = False
         unsaved: Unsaved | None = None
         lacking: Refused | None = None
         left: list[str] = []
@@ -230,34 +243,35 @@ class Transport:
         while True:
             url, peers = (tries.cut_off[0], 1) if tries.alone else (self._urls[0], len(self._urls))
             tried += 1
-            asked, has_answered, next_in_turn = 0.0, False, self._urls[1:2]
+            asked, has_answered, is_silent, next_in_turn = 0.0, False, False, self._urls[1:2]
             try:
                 # Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
                 began, (last_url, earned) = time.monotonic(), self._last
                 pulse = earned if tried < peers and url == last_url else PULSE
-                limit = pulse if tried < peers else max(PULSE, (deadline - began) / peers)
+                limit = pulse if tried < peers else max(_slowest_answer(url), (deadline - began) / peers)
                 # Silence would leave the write in doubt, and a peer that is cut off could then not take it.
                 is_fresh = url == last_url and began < self._answered_at + FRESH
-                is_at_stake = tries.is_told and tried < peers and not (tries.in_doubt or tries.cut_off)
-                if is_at_stake and not (is_fresh or self._answers(url, 2 * PULSE)):
+                is_at_stake = body is not None and tried < peers and not (tries.in_doubt or tries.cut_off)
+                if is_at_stake and not (is_fresh or self._probe(url, 2 * PULSE + self._allowance())):
                     raise _Absent("it does not answer")
                 status, reply = self._attempt(url, method, route, body, tries, pulse, limit, overdue)
             except _Stranger as error:
                 cause, strangers, tries.in_doubt = str(error), strangers + 1, True
+                uncertain |= body is not None
                 if strangers >= max(tried, peers):
-                    raise RetractError(cause) from None
+                    raise _marked(RetractError(cause), uncertain) from None
             except (HTTPError, TimeoutError) as error:
-                cause, gave_up = f"{url}: {error}", gave_up or isinstance(error, TimeoutError)
+                cause, is_silent = f"{url}: {error}", isinstance(error, TimeoutError)
                 uncertain |= body is not None and not _was_not_sent(error)
                 tries.in_doubt |= not _was_not_sent(error)
-                if isinstance(error, TimeoutError):
+                if is_silent:
                     # The other kept connections may have been forgotten with this one.
                     self._pools.clear()
                 if isinstance(error, _Overdue):
                     overdue, deadline = math.inf, max(deadline, time.monotonic() + 2 * LONGEST_PAUSE)
             else:
                 has_answered = True
-                self._note_answer(url, time.monotonic() - began, seems_far=gave_up or earned > PULSE)
+                self._note_answer(url, time.monotonic() - began)
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
                 tries.note(url, status, reply["error"] if status >= 300 else {})
                 if status == 202 and reply.get("saved") is False and not self._accept_unsaved:
@@ -290,6 +304,8 @@ class Transport:
                 continue
             if not asked and not tries.alone:
                 self._demote(url)
+            if is_silent and tried < peers and self._heard_at < first_began and not self._any_answers(deadline):
+                raise _marked(Unreachable(cause), uncertain)
             # Otherwise the peer has named others.
             if not asked and tried < peers and self._urls[:1] == next_in_turn:
                 left.append(url)
@@ -304,11 +320,15 @@ class Transport:
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE)
 
-    def _note_answer(self, url: str, took: float, seems_far: bool) -> None:
-        """One slow answer may have been a long wait. After a peer's silence it shows distance, until one is quick."""
-        self._answered_at = time.monotonic()
-        most = SLOWEST_PULSE if seems_far and took > PULSE / 2 else PULSE
-        self._last = url, min(most, max(QUICKEST_PULSE, took * PULSE_MARGIN))
+    def _note_answer(self, url: str, took: float) -> None:
+        """The call may have waited, so it can only show that the line is shorter."""
+        self._answered_at = self._heard_at = time.monotonic()
+        self._round_trip = min(self._round_trip or took, took)
+        self._last = url, min(PULSE, max(QUICKEST_PULSE, took * PULSE_MARGIN))
+
+    def _allowance(self) -> float:
+        """What the line adds to a limit."""
+        return min(MOST_ALLOWED, ROUND_TRIPS * (self._round_trip or 0))
 
     def _attempt(
         self,
@@ -325,6 +345,8 @@ class Transport:
         parts: list[bytes] = []
         # The limit on connecting also covers sending.
         sending = PER_BYTE * len(body or b"")
+        # A health call queues behind the upload.
+        limit = max(limit, self._allowance()) + min(sending, MOST_ALLOWED)
         timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT + sending, read=READ_TIMEOUT + sending)
         stays = not self._patience or tries.has_moved or tries.in_doubt or tries.cut_off
         headers = self._headers if stays else {**self._headers, "Retract-Movable": "1"}
@@ -348,10 +370,10 @@ class Transport:
         due = time.monotonic() + overdue + sending
         while not wait([answer], pulse).done:
             arrived = len(parts)
-            if not arrived and time.monotonic() >= due:
+            if not arrived and time.monotonic() >= due + self._allowance():
                 raise _Overdue("its answer is overdue")
             # A reply may fill a thin line and leave no room for the health call.
-            if not self._answers(url, limit) and not answer.done() and len(parts) == arrived:
+            if not self._probe(url, limit) and not answer.done() and len(parts) == arrived:
                 raise TimeoutError("it has gone silent")
         response = answer.result()
         if fitter := response.headers.get("Retract-Elsewhere", "").split():
@@ -363,12 +385,33 @@ class Transport:
             reply[AFTER] = after
         return response.status, reply
 
-    def _answers(self, url: str, limit: float) -> bool:
+    def _probe(self, url: str, limit: float) -> urllib3.BaseHTTPResponse | None:
+        """A health call waits for nothing, so its time is the line's."""
+        asked = time.monotonic()
         try:
-            self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
+            reply = self._pools.to(url).request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
         except HTTPError:
-            return False
-        return True
+            return None
+        self._heard_at = time.monotonic()
+        self._round_trip = self._heard_at - asked
+        return reply
+
+    def _any_answers(self, deadline: float) -> bool:
+        """After a first silence, which may be the peer's or the line's. The first answer measures the line."""
+        urls, ended = self._urls[:PROBES_AT_ONCE], threading.Event()
+        limit = max(deadline - time.monotonic(), _slowest_answer(urls[0]))
+
+        def ask(url: str, pause: float) -> None:
+            while not ended.wait(pause) and not self._probe(url, limit):
+                pause = LONGEST_PAUSE * random.uniform(0.5, 1.5)
+            ended.set()
+
+        for place, url in enumerate(urls):
+            threading.Thread(target=ask, args=(url, STAGGER * place), daemon=True).start()
+        try:
+            return ended.wait(limit)
+        finally:
+            ended.set()
 
     def _demote(self, url: str) -> None:
         with self._lock:
@@ -390,6 +433,11 @@ def _after_fork() -> None:
 _TRANSPORTS: WeakSet[Transport] = WeakSet()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_after_fork)
+
+
+def _slowest_answer(url: str) -> float:
+    """How long a new connection's first answer takes on the longest line."""
+    return LONGEST_ROUND_TRIP * (3 if url.startswith("https:") else 2)
 
 
 def _read(url: str, status: int, body: bytes) -> Json:

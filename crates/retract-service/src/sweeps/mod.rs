@@ -18,8 +18,8 @@ use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use http::{HeaderMap, Request, header};
 use retract_api::{
-    Code, Read, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep, headers,
-    limits,
+    Code, Read, ReadSweep, ResumeSweep, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, UndoSweep,
+    Unit, headers, limits,
 };
 use retract_sync::{Denial, DocId};
 use retract_text::{ChangeId, Version};
@@ -32,7 +32,7 @@ pub use self::sighting::missed_by;
 use self::sighting::{Purpose, Scope, Sighting, may_select};
 use self::surveys::{Surveyed, survey};
 use crate::access_log::Visit;
-use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
+use crate::extract::{Body, Caller, Name, Params, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::saved;
 use crate::{Api, pace, relay, rights, sharing};
@@ -83,7 +83,7 @@ pub(super) async fn start(
         early_name: None,
     };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
-    let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
+    let mut sweeper = Sweeper::new(api, caller, headers, plan, action, request.unit)?;
     let found = sweeper.survey().await?;
     let Sweeper { api, caller, plan, .. } = &mut sweeper;
     if !found.shows_work {
@@ -115,8 +115,14 @@ pub(super) async fn start(
     }
 }
 
-pub(super) async fn read(api: Api, caller: Caller, headers: HeaderMap, name: Name) -> Result<Reply<Sweep>> {
-    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Look)?;
+pub(super) async fn read(
+    api: Api,
+    caller: Caller,
+    headers: HeaderMap,
+    name: Name,
+    Params(query): Params<ReadSweep>,
+) -> Result<Reply<Sweep>> {
+    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Look, query.unit)?;
     let (sightings, found) = (sweeper.plan.sightings(&sweeper.api).await?, sweeper.survey().await?);
     Reply::ok(sweeper.run(found, &sightings, None).await.0)
 }
@@ -128,7 +134,7 @@ pub(super) async fn resume(
     name: Name,
     Body(request): Body<ResumeSweep>,
 ) -> Result<Reply<Sweep>> {
-    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert)?;
+    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert, request.unit)?;
     let (sightings, found) = (sweeper.plan.sightings(&sweeper.api).await?, sweeper.survey().await?);
     let asked = request.previewed.map(|question| parse_question(&sweeper.plan, &question)).transpose()?;
     let answer = request
@@ -148,7 +154,8 @@ pub(super) async fn undo(
     request.key.iter().try_for_each(|key| check_name("key", key))?;
     // A step that a silent replica got is sent to another as well.
     let key = Some(request.key.unwrap_or_else(|| relay::new_key(&api)));
-    let sweeper = Sweeper { key, ..Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo)? };
+    let sweeper =
+        Sweeper { key, ..Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo, request.unit)? };
     // The sweep's reverts are found by their keys, so without its record it is still undone, or called off, wherever the
     // author has work. But only the record tells of documents whose work has reached no server.
     let (recorded, found) = (sweeper.plan.sightings(&sweeper.api).await.ok(), sweeper.survey().await?);
@@ -189,20 +196,21 @@ struct Sweeper {
     headers: HeaderMap,
     plan: Plan,
     action: SweepAction,
+    unit: Unit,
     /// Of an undo.
     key: Option<String>,
     _held: pace::Held,
 }
 
 impl Sweeper {
-    fn new(api: Api, caller: Caller, headers: HeaderMap, plan: Plan, action: SweepAction) -> Result<Self> {
+    fn new(api: Api, caller: Caller, headers: HeaderMap, plan: Plan, action: SweepAction, unit: Unit) -> Result<Self> {
         if action != SweepAction::Look {
             rights::require_taking_back(&caller, &plan.author)?;
             plan.require_steering(&caller)?;
         }
         let mut held = api.pace.account(&caller).hold()?;
         held.grow(SWEEP_BYTES)?;
-        Ok(Self { api, caller, headers, plan, action, key: None, _held: held })
+        Ok(Self { api, caller, headers, plan, action, unit, key: None, _held: held })
     }
 
     async fn survey(&self) -> Result<Surveyed> {
@@ -213,7 +221,7 @@ impl Sweeper {
     async fn require_no_earlier_try(&self, found: &Surveyed) -> Result<()> {
         if !self.headers.contains_key(headers::RESENT) {
             let (api, caller, plan) = (self.api.clone(), self.caller.clone(), self.plan.clone());
-            let look = Self::new(api, caller, self.headers.clone(), plan, SweepAction::Look)?;
+            let look = Self::new(api, caller, self.headers.clone(), plan, SweepAction::Look, self.unit)?;
             let (_, docs) = look.run(found.clone(), &[Sighting::blind()], None).await;
             if docs.iter().all(|doc| doc.revert.is_none() && doc.state != SweptState::Restored) {
                 return Ok(());
@@ -337,7 +345,9 @@ impl Sweeper {
 
     async fn visit(&self, (doc, scope, seen): Step) -> Result<SweptDoc> {
         rights::require_good_token(&self.api, &self.caller)?;
-        let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
+        let read = Read { unit: self.unit, ..Read::default() };
+        let query = serde_urlencoded::to_string(&read).expect("queries are flat");
+        let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}?{query}", self.plan.name()));
         let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
         let (mut parts, ()) = request.expect("names are URL-safe").into_parts();
         self.headers
@@ -352,7 +362,7 @@ impl Sweeper {
             wait_ms: None,
         };
         let Some(response) = relay::pass_on(&self.api, &parts, &to_json(&step).into()).await? else {
-            let swept = document::take_step(&self.api, &self.caller, (doc, &Read::default()), &self.plan, step).await;
+            let swept = document::take_step(&self.api, &self.caller, (doc, &read), &self.plan, step).await;
             let status = swept.as_ref().map_or_else(|failure| failure.code().status(), |_| 200);
             Visit { doc: Some(doc), ..Visit::new("sweepDoc", &parts.headers) }.log(
                 &self.api.core,
