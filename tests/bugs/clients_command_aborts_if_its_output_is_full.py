@@ -2,22 +2,29 @@
 
 `--control` sends the output to /dev/null."""
 
-# open: clients-command-aborts-if-its-output-is-full
-
 import resource
 import subprocess
 import sys
 
-from _peers import R
+from _peers import KEY, R
 from _user import Cases, Firm
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 firm, cases = Firm(), Cases()
 doc = firm.new("Pay in 30 days.\n")
-with open("/dev/null" if "--control" in sys.argv else "/dev/full", "w") as output:
-    line = [R, "edit", doc[6:], "30", "45", "--url", firm.urls[0], "--token", firm.lawyer]
-    ran = subprocess.run(line, stdout=output, stderr=subprocess.PIPE, text=True, check=False)
-cases.check(
-    "the exit code, and the text", (ran.returncode, firm.text(doc), ran.stderr[:150]), ran.returncode in (0, 1, 3)
-)
+is_control, where = "--control" in sys.argv, ["--url", firm.urls[0], "--token", firm.lawyer]
+with open("/dev/null" if is_control else "/dev/full", "w") as full:
+    for words, errors in [
+        (["edit", doc[6:], "30", "45", *where], subprocess.PIPE),
+        (["edit", doc[6:], "Pay", "Settle", "--json", *where], full),
+        (["print", doc[6:], *where], subprocess.PIPE),
+        (["token", "--key", KEY, "--author", "Kim", "--kind", "person"], full),
+    ]:
+        ran = subprocess.run([R, *words], stdout=full, stderr=errors, text=True, check=False)
+        cases.check(
+            f"the exit code of {words[0]}", (ran.returncode, ran.stderr), ran.returncode == (0 if is_control else 3)
+        )
+    ran = subprocess.run([R, "edit", doc[6:], "none", "", *where], stdout=full, stderr=full, check=False)
+    cases.check("the exit code of a refusal", ran.returncode, ran.returncode == 1)
+cases.check("the text", firm.text(doc), firm.text(doc) == "Settle in 45 days.\n")
 cases.end()

@@ -2,8 +2,6 @@
 
 `--control` sends the same quote over HTTP."""
 
-# open: clients-command-refuses-a-quote-with-a-views-signs
-
 import subprocess
 import sys
 

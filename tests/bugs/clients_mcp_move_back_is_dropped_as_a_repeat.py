@@ -3,8 +3,8 @@ repeat of the second, so the clause stays down, although the run itself had undo
 
 `--control` leaves the edit out."""
 
-# open: clients-mcp-move-back-is-dropped-as-a-repeat
-
+import random
+import re
 import sys
 
 from _user import Cases, Firm, Mcp, quote
@@ -19,4 +19,26 @@ for is_first in (True, False):
     if is_first and "--control" not in sys.argv:
         mcp.tool("edit", doc, run=run, edits=[quote("30 days", "60 working days")])
 cases.check("`repeated`, and the text", (reply["repeated"], firm.text(doc)), firm.text(doc).startswith("1. Fees"))
+
+# Whatever came before, a move leaves its clause where it says, and sending it again at once changes nothing.
+for seed in range(4):
+    chance, order = random.Random(seed), ["Fees", "Law", "Term", "End"]
+    doc = firm.new("".join(f"{n}. {name}. {name} is due in {n}0 days.\n\n" for n, name in enumerate(order, 1)))
+    run, steps = mcp.run(doc), []
+    for step in range(30):
+        name, other = chance.sample(order, 2) if step % 3 else chance.sample(["Fees", "Law"], 2)
+        side = chance.choice(["before", "after"])
+        if chance.random() < 0.3:
+            who = chance.choice([None, firm.lawyer])
+            edit = quote(f"{name} is due", f"{name} is due {step}")
+            firm.edit(doc, edit, who=who) if who else mcp.tool("edit", doc, run=run, edits=[edit])
+        order.remove(name)
+        order.insert(order.index(other) + (side == "after"), name)
+        steps.append((name, side, other))
+        move = {"run": run, "clause": name, side: other, "renumber": seed % 2 == 1}
+        for _ in range(chance.choice([1, 1, 2])):
+            reply = mcp.tool("move_clause", doc, **move)
+        if (got := re.findall(r"\d\. (\w+)\.", firm.text(doc))) != order:
+            break
+    cases.check(f"seed {seed}", got if got == order else (got, steps, reply), got == order)
 cases.end()

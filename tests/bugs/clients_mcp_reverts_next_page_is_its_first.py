@@ -3,8 +3,6 @@ again, with the same `next_from`, so an agent that follows it never ends.
 
 `--control` pages through `preview_revert`."""
 
-# open: clients-mcp-reverts-next-page-is-its-first
-
 import sys
 
 from _user import Cases, Firm, Mcp, give_up, quote
@@ -20,7 +18,26 @@ mcp.tool(
     edits=[quote(f"item{n} within 30 days, by post", f"item{n} within 60 days, by fax") for n in ITEMS],
 )
 firm.edit(doc, *(quote(f"item{n} within 60", f"item{n} within 45") for n in ITEMS), who=firm.lawyer)
-first = mcp.tool(TOOL, doc, run=run)["kept"].get("next_from") or give_up("the list has one page")
-second = mcp.tool(TOOL, doc, run=run, **{"from": first})["kept"].get("next_from")
-cases.check("`next_from` of two pages", (first, second), first != second)
+
+
+def follow(tool, name, **arguments):
+    """Checks that the pages of one list hold each entry once, and gives the last reply."""
+    reply = mcp.tool(tool, doc, **arguments)
+    page, reverts = reply[name], {reply.get("revert")}
+    items = page["items"] if "next_from" in page else give_up(f"the list of {tool} has one page")
+    while "next_from" in page and "warning" not in page and len(items) <= page["total"]:
+        reply = mcp.tool(tool, doc, **arguments, **{"from": page["next_from"]})
+        page = reply[name]
+        items += page["items"]
+        reverts.add(reply.get("revert"))
+    got = len(items), len(reverts), page.get("warning")
+    cases.check(f"the entries, reverts and warning of {tool}", got, got == (page["total"], 1, None))
+    return reply
+
+
+follow(TOOL, "places", run=run)
+revert = follow(TOOL, "kept", run=run).get("revert")
+if revert:
+    undo = mcp.tool("undo_revert", doc, revert=revert)["revert"]
+    follow("undo_revert", "kept", revert=undo)
 cases.end()

@@ -80,12 +80,10 @@ pub use self::host::{Clock, Host, Task};
 pub use self::message::{IntoResponse, Payload, Request, Response, payload};
 use self::pace::Pace;
 pub use self::relay::{Detour, doc_in};
-pub use self::resolve::check_edits;
 pub use self::router::{Pattern, Service, no_such_route};
 pub use self::routes::openapi;
 pub use self::schedule::{Party, Pressure, Rank, Schedule, Share};
 use self::texts::Texts;
-pub use self::word::page_of;
 
 /// What every handler shares.
 #[derive(Clone)]

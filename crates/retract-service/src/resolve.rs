@@ -130,12 +130,6 @@ pub fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Ve
     }
 }
 
-/// The refusal that these edits would get in this text, for a client that would otherwise open a run for nothing.
-pub fn check_edits(text: impl Into<Page>, edits: &[Edit]) -> Result<()> {
-    let edits = Vec::from_iter(edits.iter().map(|edit| edit.bare().clone()));
-    Resolver::new(text, Unit::Scalar).renumbering(false, &edits).go_on(&edits, usize::MAX).map(drop)
-}
-
 /// The tables of each edit that was made from a Word document's Markdown view, by its index.
 pub type Tables = std::collections::BTreeMap<usize, Vec<Table>>;
 

@@ -331,8 +331,12 @@ pub async fn is_undone(handle: &Handle, change: ChangeId, edits: &[Edit], renumb
     } else if !is_some_reverted && !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
         return Ok(false);
     }
+    let only_moves = edits.iter().all(|edit| matches!(edit.bare(), Edit::Relocate(_)));
     handle
         .on_copy(move |copy| {
+            if only_moves && copy.is_move_superseded(&change)? {
+                return Ok(true);
+            }
             let (present, lacking) = (copy.text(), copy.text_lacking(&change)?);
             let [before, after, now] = copy.texts_around(&change)?;
             // A sentence that is deleted and written back is a move too.

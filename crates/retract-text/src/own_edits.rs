@@ -1,7 +1,9 @@
 //! What a run has itself written beyond one of its changes, or beyond a version.
 
-use crate::checkout::{Standing, Watch};
-use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
+use std::collections::BTreeSet;
+
+use crate::checkout::{Standing, View, Watch};
+use crate::local::{Effect, Link, Op, Ops, RunIx, Slot, Slots, Target};
 use crate::review::without;
 use crate::rules::deleted;
 use crate::{ChangeId, Document, Error, RunId, Version};
@@ -86,6 +88,28 @@ impl Document {
         })
     }
 
+    /// Whether its run's later moves have parted words that a change's moves put side by side. It goes by the
+    /// characters themselves, so edits of the moved words make no difference. A change that moved nothing found its
+    /// text in place, and any later move may have ended that.
+    pub fn is_move_superseded(&mut self, change: &ChangeId) -> Result<bool, Error> {
+        let (own, last) = (self.target_of(change)?, self.history.find_change(change)?.1);
+        let later = self.moves_in(&self.beyond(own.run, &self.history.cuts(&[last])));
+        let moves = self.moves_in(&own);
+        if later.is_empty() || moves.is_empty() {
+            return Ok(!later.is_empty());
+        }
+        if moves.iter().any(|&ops| self.view().standings_of(ops).any(|it| it.0 == Standing::Reverted)) {
+            return Ok(false);
+        }
+        let [before, after, now] = [[&moves[..], &later].concat(), later, Vec::new()]
+            .map(|ops| self.without(Target { edits: Ops::normalize(ops), ..own.clone() }, |it| seams(it.view())));
+        // Someone else's move may have overridden it since.
+        let parents = self.history.graph.parents(last).to_vec();
+        let [was, became] = [&parents[..], &[last]].map(|heads| self.at_heads(heads, seams));
+        let joined = BTreeSet::from_iter((&before ^ &after).into_iter().chain(&was ^ &became).map(|seam| seam[0]));
+        Ok(after.symmetric_difference(&now).any(|seam| joined.contains(&seam[0])))
+    }
+
     /// The present text, as if a change were taken back.
     pub fn text_lacking(&mut self, change: &ChangeId) -> Result<String, Error> {
         Ok(self.text_without(self.target_of(change)?))
@@ -168,4 +192,22 @@ impl Document {
     fn has_edits(&self, target: &Target) -> bool {
         !target.edits.is_empty() && !self.view().edits_in(target).is_empty()
     }
+}
+
+/// The characters on both sides of each place where the text does not go on as it was written, leaving out white space.
+/// `None` is an end of the text.
+fn seams(view: View) -> BTreeSet<[Option<Slot>; 2]> {
+    let mut stretches: Vec<Slots> = Vec::new();
+    for fragment in view.visible() {
+        if !stretches.last_mut().is_some_and(|last| last.join(fragment.slots)) {
+            stretches.push(fragment.slots);
+        }
+    }
+    let ends = stretches.into_iter().filter_map(|Slots { chain, start, end }| {
+        let mut solid = (start..end).map(|n| Slot { chain, n }).filter(|&it| !view.history.char(it).is_whitespace());
+        let first = solid.next()?;
+        Some([Some(first), solid.next_back().or(Some(first))])
+    });
+    let ends = Vec::from_iter([None].into_iter().chain(ends.flatten()).chain([None]));
+    ends.chunks(2).map(|pair| [pair[0], pair[1]]).collect()
 }

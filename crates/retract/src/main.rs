@@ -1,5 +1,7 @@
 //! The `retract` command: peers, the client commands, the demo and the MCP server.
 
+#![warn(clippy::print_stdout, clippy::print_stderr, reason = "those macros panic on a full disk; see `terminal`")]
+
 mod choice;
 mod commands;
 mod connect;
@@ -52,10 +54,17 @@ fn main() -> ExitCode {
         Command::Mcp(serve) => block_on(serve.run()).map(done),
         Command::Operate(command) => operate::run(command),
     };
-    result.unwrap_or_else(|error| {
+    let code = result.unwrap_or_else(|error| {
         commands::render::error(&as_api_error(&error), takes_stale);
         ExitCode::FAILURE
-    })
+    });
+    match terminal::output_failure().filter(|_| code != ExitCode::FAILURE) {
+        Some(error) => {
+            commands::render::warn(&format!("the command is done, but could not write all its output: {error}"));
+            ExitCode::from(commands::NOT_SAFE)
+        }
+        None => code,
+    }
 }
 
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {

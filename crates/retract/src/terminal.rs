@@ -1,6 +1,8 @@
 //! Printing for people. Whatever a user wrote passes through `block` or `line`, so it cannot steer the terminal.
 
-use std::fmt::{Display, Write};
+use std::fmt::{Arguments, Display, Write};
+use std::io::{self, Write as _};
+use std::sync::OnceLock;
 
 use anstyle::{AnsiColor, Style};
 use unicode_width::UnicodeWidthStr;
@@ -13,13 +15,41 @@ pub const BAD: Style = AnsiColor::Red.on_default().bold();
 const REMOVED: Style = AnsiColor::Red.on_default().strikethrough();
 const INSERTED: Style = AnsiColor::Blue.on_default().underline();
 
-/// Like `println!`, but drops colour where the output is not a terminal and ends quietly on a closed pipe.
+/// Like `println!`, but through `write`.
 macro_rules! say {
+    () => {
+        $crate::terminal::write(format_args!("\n"))
+    };
     ($($argument:tt)*) => {
-        anstream::println!($($argument)*)
+        $crate::terminal::write(format_args!("{}\n", format_args!($($argument)*)))
     };
 }
-pub(crate) use say;
+
+/// Like `eprintln!`, but a failure to write is ignored, since there is nowhere left to tell of it.
+macro_rules! tell {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(anstream::stderr(), $($argument)*);
+    }};
+}
+pub(crate) use {say, tell};
+
+static OUTPUT_FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// Drops colour where the output is not a terminal. After a failure it writes no more, and the command finishes its work.
+pub fn write(text: Arguments) {
+    let mut output = anstream::stdout().lock();
+    if OUTPUT_FAILURE.get().is_none()
+        && let Err(error) = output.write_fmt(text).and_then(|()| output.flush())
+    {
+        OUTPUT_FAILURE.set(error).ok();
+    }
+}
+
+/// Why some output is missing, unless its reader only wanted no more.
+pub fn output_failure() -> Option<&'static io::Error> {
+    OUTPUT_FAILURE.get().filter(|error| error.kind() != io::ErrorKind::BrokenPipe)
+}
 
 pub fn paint(style: Style, text: impl Display) -> String {
     format!("{style}{text}{style:#}")

@@ -36,7 +36,7 @@ pub use creating::Incoming;
 pub use edges::learn_edges;
 pub use guard::{Destined, check_steps, is_slow_to_check};
 pub use outside::{Outside, kind_of};
-pub use reading::{page_of, paragraphs};
+pub use reading::paragraphs;
 pub use source::Source;
 
 use super::extract::check_name;

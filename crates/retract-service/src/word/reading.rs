@@ -159,7 +159,7 @@ fn keep_heading_above(text: &mut String, own: impl FnOnce() -> String) {
 }
 
 /// A Word document's page, from its text and all its paragraphs with offsets in characters.
-pub fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
+fn page_of(text: String, paragraphs: Vec<Paragraph>) -> Page {
     let formats = paragraphs.iter().flat_map(|it| &it.formats);
     let formats = Vec::from_iter(formats.map(|it| retract_prose::Format {
         chars: it.at as usize..(it.at + it.len) as usize,

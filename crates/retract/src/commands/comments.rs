@@ -20,9 +20,12 @@ impl Action for Comments {
         let (doc, _) = context.find(&self.doc).await?;
         context.print(&doc.threads().await?, |list| {
             for thread in &list.comments {
-                let words = match thread.detached {
-                    true => paint(NOTICE, "Its words are no longer in the text"),
-                    false => paint(STRONG, format_args!("“{}”", brief(&thread.quote, 100))),
+                let words = match (thread.detached, &thread.first_quote) {
+                    (true, None) => paint(NOTICE, "Its words are no longer in the text"),
+                    (true, Some(words)) => {
+                        paint(NOTICE, format_args!("No longer in the text: “{}”", brief(words, 100)))
+                    }
+                    (false, _) => paint(STRONG, format_args!("“{}”", brief(&thread.quote, 100))),
                 };
                 say!("{words}{}", if thread.resolved { " (resolved)" } else { "" });
                 [thread.first()].iter().chain(&thread.replies).for_each(comment);

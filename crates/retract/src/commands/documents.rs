@@ -184,7 +184,7 @@ impl Action for Print {
         }
         context.print(&self.source.read(context, view).await?, |doc| {
             let unfinished = std::io::stdout().is_terminal() && !doc.text.ends_with('\n');
-            anstream::print!("{}{}", terminal::block(&doc.text), if unfinished { "\n" } else { "" });
+            terminal::write(format_args!("{}{}", terminal::block(&doc.text), if unfinished { "\n" } else { "" }));
         })
     }
 }

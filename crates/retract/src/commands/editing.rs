@@ -61,7 +61,7 @@ impl Action for Edit {
             .await;
         }
         let (doc, _) = context.find(&self.doc).await?;
-        let tried = doc.edit(api::EditRequest { edits: vec![edit], dry_run: true, ..Default::default() }).await?;
+        let tried = dry_run(&doc, edit).await?;
         context.print(&tried, |tried| {
             render::hunks(tried.hunks.as_deref().unwrap_or_default());
             say!("This was a dry run. Nothing was written.");
@@ -116,20 +116,13 @@ impl Action for Move {
 async fn write(context: &Context, name: &DocName, run: api::OpenRun, edit: api::Edit) -> Result<ExitCode> {
     let (doc, _) = context.find(name).await?;
     // A refusal must not leave an empty run behind.
-    let check = || async {
-        let api::Doc { text, version, format, .. } = doc.read().await?;
-        let page = match format {
-            api::DocFormat::Text => text.into(),
-            api::DocFormat::Docx => {
-                let query = api::ReadParagraphs { at: Some(version), ..Default::default() };
-                retract_service::page_of(text, doc.paragraphs(&query).await?.paragraphs)
-            }
-        };
-        let checked = retract_service::check_edits(page, std::slice::from_ref(&edit));
-        Ok(checked.map_err(|refusal| retract_client::Error::Peer(refusal.0))?)
-    };
+    let check = || async { Ok(dry_run(&doc, edit.clone()).await?) };
     found_anywhere(&doc, check).await?;
     write_in_run(context, &doc, run, edit).await
+}
+
+async fn dry_run(doc: &Doc, edit: api::Edit) -> retract_client::Result<api::EditReply> {
+    doc.edit(api::EditRequest { edits: vec![edit], dry_run: true, ..Default::default() }).await
 }
 
 /// A restore takes no `time:`, so this names that version.

@@ -4,13 +4,13 @@ use std::collections::{HashMap, HashSet};
 
 use retract_client::api;
 
-use crate::terminal::{self, FAINT, GOOD, NOTICE, STRONG, brief, line, paint, say};
+use crate::terminal::{self, FAINT, GOOD, NOTICE, STRONG, brief, line, paint, say, tell};
 
 pub const UNDECIDED: &str = "A write was being agreed when two machines that hold its document went out of reach. Its other \
     holders cannot be drained until one of those is back, or is given up with: retract drain MACHINE";
 
 pub fn warn(message: &str) {
-    anstream::eprintln!("{} {}", paint(NOTICE, "warning:"), line(message));
+    tell!("{} {}", paint(NOTICE, "warning:"), line(message));
 }
 
 pub fn warn_if_short(is_whole: bool, unreachable: &[String]) {
@@ -20,14 +20,14 @@ pub fn warn_if_short(is_whole: bool, unreachable: &[String]) {
 }
 
 pub fn error(error: &api::Error, takes_stale: bool) {
-    anstream::eprintln!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
-    error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));
+    tell!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
+    error.passages.iter().for_each(|passage| tell!("{}", excerpt(passage)));
     for api::NamedVersion { name, version, created_ms, to, from, .. } in &error.candidates {
         let party = to.iter().chain(from).map(|party| format!(" ({})", brief(party, 40))).collect::<String>();
-        anstream::eprintln!("  {}{party} at {}: --base {}", line(name), terminal::time(*created_ms), line(version));
+        tell!("  {}{party} at {}: --base {}", line(name), terminal::time(*created_ms), line(version));
     }
     if takes_stale && error.code == api::Code::CatchingUp {
-        anstream::eprintln!("To work on this peer's own copy, which may be old, pass --stale.");
+        tell!("To work on this peer's own copy, which may be old, pass --stale.");
     }
 }
 

@@ -11,7 +11,7 @@ use retract_peer::Level;
 
 use super::{Action, Context, NOT_SAFE, render};
 use crate::connect::short;
-use crate::terminal::{self, BAD, GOOD, NOTICE, brief, count, grouped, line, paint, say};
+use crate::terminal::{self, BAD, GOOD, NOTICE, brief, count, grouped, line, paint, say, tell};
 
 /// In a larger cluster, only the peers that need attention are listed.
 const MOST_PEERS: usize = 30;
@@ -34,7 +34,7 @@ impl Action for Status {
         {
             if shown != verdict(&status) {
                 shown = verdict(&status);
-                anstream::eprintln!("{shown}");
+                tell!("{shown}");
             }
             tokio::time::sleep(Duration::from_millis(500)).await;
             status = context.client.status().await?;

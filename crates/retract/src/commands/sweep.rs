@@ -9,7 +9,7 @@ use retract_client::api::{self, SweptState};
 use super::when::Period;
 use super::{Action, Call, Context, NOT_SAFE, find_matter_if, marks, render};
 use crate::connect::short;
-use crate::terminal::{self, BAD, STRONG, brief, count, grouped, line, paint, say};
+use crate::terminal::{self, BAD, STRONG, brief, count, grouped, line, paint, say, tell};
 
 /// How long the first call waits before progress is shown.
 const WAIT: api::Wait = api::Wait { wait_ms: Some(FIRST_WAIT_MS) };
@@ -71,6 +71,7 @@ impl Action for Start {
         let [since, until] = period.announce();
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
         let request = api::SweepRequest {
+            unit: api::Unit::Scalar,
             author,
             since,
             until,
@@ -88,7 +89,7 @@ impl Action for Start {
             return context.print(&started, |sweep| report(sweep, "resume"));
         };
         if !started.complete {
-            anstream::eprintln!("If this is interrupted, go on with: retract sweep resume {}", line(&id));
+            tell!("If this is interrupted, go on with: retract sweep resume {}", line(&id));
         }
         follow(context, started, SweptState::Reverted, async |wait| context.client.resume_sweep(&id, &wait).await).await
     }
@@ -129,7 +130,7 @@ impl Action for Resume {
             Unsure::Take => api::UnsureChoice::Take,
             Unsure::Leave => api::UnsureChoice::Leave,
         });
-        let answer = api::ResumeSweep { unsure, previewed: self.previewed.clone(), wait_ms: WAIT.wait_ms };
+        let answer = api::ResumeSweep { unsure, previewed: self.previewed.clone(), ..(&WAIT).into() };
         let first = context.client.resume_sweep(&self.sweep, answer).await?;
         follow(context, first, SweptState::Reverted, resume).await
     }
@@ -144,7 +145,10 @@ impl Action for Undo {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let key = Some(retract_client::new_key());
         let undo = async |api::Wait { wait_ms }| {
-            context.client.undo_sweep(&self.sweep, api::UndoSweep { key: key.clone(), wait_ms }).await
+            context
+                .client
+                .undo_sweep(&self.sweep, api::UndoSweep { key: key.clone(), wait_ms, ..Default::default() })
+                .await
         };
         follow(context, undo(WAIT).await?, SweptState::Restored, undo).await
     }
@@ -162,7 +166,7 @@ async fn follow(
     context.memory.note_sweep(&sweep);
     while !sweep.complete {
         let (before, began) = (progress(&sweep), Instant::now());
-        anstream::eprintln!("{} of {} done", grouped(before as u64), count(sweep.docs.len(), "document"));
+        tell!("{} of {} done", grouped(before as u64), count(sweep.docs.len(), "document"));
         // Each step looks at every document again, so the waits double to keep that work in proportion.
         wait_ms = (2 * wait_ms).min(api::limits::WAIT_MS);
         sweep = step(api::Wait { wait_ms: Some(wait_ms) }).await?;

@@ -6,6 +6,7 @@ use jiff::{Span, Timestamp, ZonedDateTime};
 use retract_client::api;
 
 use super::render;
+use crate::terminal::tell;
 
 /// The stretch of time in which an author's runs began.
 #[derive(clap::Args)]
@@ -27,7 +28,7 @@ impl Period {
         let bounds = [("from", self.since), ("up to", self.until)];
         let said: String = bounds.into_iter().filter_map(|(word, moment)| Some(say(word, moment?))).collect();
         if !said.is_empty() {
-            anstream::eprintln!("Runs begun{said}.");
+            tell!("Runs begun{said}.");
         }
         if self.since.is_some_and(|since| since > Timestamp::now()) {
             render::warn("--since is in the future; for an earlier day, give the date too");

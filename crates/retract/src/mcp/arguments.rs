@@ -316,7 +316,7 @@ pub struct Revert {
     pub choices: BTreeMap<String, Choice>,
     /// The `version` of the preview. A `clause` then means what that showed. The reply says if the text has changed there since.
     pub previewed: Option<String>,
-    /// For a preview, the `next_from` of one of its lists.
+    /// The `next_from` of one of the lists in the reply before, with the same other arguments.
     pub from: Option<Start>,
     /// Why. History shows it, and the run's writer is told.
     #[serde(default)]
@@ -336,6 +336,8 @@ pub struct UndoRevert {
     pub doc: String,
     /// From revert or settle, or from a run's `reverts` in list_runs.
     pub revert: String,
+    /// The `next_from` of one of the lists in the reply before, with the same other arguments.
+    pub from: Option<Start>,
     /// Why. History shows it.
     #[serde(default)]
     pub reason: String,

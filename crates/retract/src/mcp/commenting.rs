@@ -68,6 +68,7 @@ fn entries(thread: &api::Thread) -> Vec<Value> {
             "comment": thread.comment,
             "quote": clipped(&thread.quote),
             "resolved": thread.resolved.then_some(true),
+            "first_quote": thread.first_quote,
             "detached": thread.detached.then_some(true),
             "continued": (index > 0).then_some(true),
             "said": said,

@@ -103,16 +103,16 @@ impl Tools {
         let latest = api::Page { author: Some(self.author.clone()), limit: Some(1), ..Default::default() };
         let runs = doc.runs(&latest).await.map(|list| list.runs).unwrap_or_default();
         let (lost_changes, out_of_touch) = (about.lost_changes, crate::connect::out_of_touch(&about));
-        let mut result = tool(doc, about).await;
+        let result = tool(doc, about).await;
         self.memory.store();
-        if lost_changes && let Ok(Value::Object(body)) = &mut result {
-            let message =
-                "A damaged disk has lost some of this document's edits, so its text may be incomplete. Tell your user.";
-            body.insert("lost_changes".into(), message.into());
-        }
+        let lost_changes = lost_changes.then(|| {
+            "A damaged disk has lost some of this document's edits, so its text may be incomplete. Tell your user."
+                .into()
+        });
         let taken_back = runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by));
         let out_of_touch = out_of_touch.map(|warning| format!("This peer is {warning}. So may a revert of your run."));
-        reply(result, [("taken_back", taken_back), ("out_of_touch", out_of_touch.map(Value::from))])
+        let out_of_touch = out_of_touch.map(Value::from);
+        reply(result, [("lost_changes", lost_changes), ("taken_back", taken_back), ("out_of_touch", out_of_touch)])
     }
 
     /// Tells the agent who else has taken back its run, or a part of it.

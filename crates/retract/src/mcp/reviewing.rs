@@ -63,7 +63,7 @@ impl Tools {
                 let (reason, key) = (call.reason.clone(), Some(decision.key.clone()));
                 let reply = doc.undo(&revert, api::UndoRevert { reason, key, ..Default::default() }).await?;
                 if !decision.is_meant_again(reply.revert.as_ref(), false) {
-                    return Ok(receipt(&reply, None, decision.note(reply.revert.as_ref())));
+                    return Ok(receipt(&reply, call.from.as_ref(), decision.note(reply.revert.as_ref())));
                 }
             }
         })
@@ -94,7 +94,7 @@ impl Tools {
                 let may_be_outgrown = request.clause.is_some() && decision.repeated(revert).is_some();
                 let is_outgrown = may_be_outgrown && doc.revert(preview.clone()).await.is_ok_and(|rest| rest.changed);
                 if !decision.is_meant_again(revert, is_outgrown) {
-                    return Ok(receipt(&reply, None, decision.note(revert)));
+                    return Ok(receipt(&reply, call.from.as_ref(), decision.note(revert)));
                 }
             }
         })
@@ -163,8 +163,9 @@ fn contested(passage: &api::Passage) -> Value {
 fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<String>) -> Value {
     // The lists share one reply's budget.
     let hunks = reply.hunks.as_ref().map_or(0, Vec::len);
+    let api::RevertReply { kept, spots, selected, related, .. } = reply;
     let lengths =
-        [hunks, reply.contested.len(), reply.kept.len(), reply.spots.len(), reply.selected.len(), reply.related.len()];
+        [hunks, reply.contested.len(), kept.len(), spots.len(), selected.len(), related.len(), reply.outvoted.len()];
     let room = BUDGET / lengths.into_iter().filter(|&length| length > 0).count().max(1);
     let outvoted = |lost: &api::Outvoted| json!({ "id": lost.passage, "stands": lost.stands, "by": lost.by.author });
     let unchanged = (!reply.changed).then(|| "No text changes: those edits already stand that way.".into());
@@ -182,11 +183,11 @@ fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<Stri
         "next": (!reply.related.is_empty()).then_some(RELATED),
         "kept": page_in(room, reply.kept.iter().map(settling::kept), from),
         "places": (!reply.spots.is_empty()).then(|| settling::places(room, &reply.spots, &reply.kept, &reply.check, from)),
-        "outvoted": (!reply.outvoted.is_empty()).then(|| page(reply.outvoted.iter().map(outvoted), None)),
+        "outvoted": (!reply.outvoted.is_empty()).then(|| page_in(room, reply.outvoted.iter().map(outvoted), from)),
         "warning": reply.moved.then_some("The text had changed there since the preview, so the result differs from it."),
         "undone_by": reply.undone_by.as_ref().map(|by| &by.author),
         "note": repeated.or(unchanged),
     });
-    share_warning(&mut receipt, &["changes", "contested", "selected", "related", "kept", "places"]);
+    share_warning(&mut receipt, &["changes", "contested", "selected", "related", "kept", "places", "outvoted"]);
     receipt
 }

@@ -11,7 +11,7 @@ use retract_peer::{DocId, Level, Membership, Node, StoredLanes};
 use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Verified};
 
 use crate::draft::write_whole;
-use crate::terminal::count;
+use crate::terminal::{count, say, tell};
 
 /// How many documents a restore's warning names.
 const NAMED: usize = 10;
@@ -40,13 +40,13 @@ impl Backup {
             let fill = |file: &File| Ok(Node::back_up_register(&folder, BufWriter::new(file))?);
             let records = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
                 .with_context(|| format!("cannot back up to {path}"))?;
-            println!("Wrote {} and the revocations to {path}.", count(records, "record"));
+            say!("Wrote {} and the revocations to {path}.", count(records, "record"));
             return Ok(());
         }
         let fill = |file: &File| back_up_lanes(&self.dir, file);
         let mut copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
-        println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
+        say!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
         report_moved(copied.moved);
         report_unneeded(&copied.mended);
         copied.problems.extend(missing_lanes(&self.dir)?);
@@ -104,7 +104,7 @@ impl Restore {
         let (mut failed, mut seen) = (0, Whereabouts::default());
         for (done, path) in self.files.iter().enumerate() {
             if let Err(error) = restore_file(path, &mut stores, &mut seen) {
-                eprintln!("{}: {error:#}", path.display());
+                tell!("{}: {error:#}", path.display());
                 failed += 1;
             }
             let left = || count((self.files.len() - done) as u64, "backup");
@@ -117,8 +117,8 @@ impl Restore {
         }
         seen.warn_of_gaps(&stores);
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
-        println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
-        println!("If this rebuilds a cluster, first run `retract found --dir` on one of its folders.");
+        say!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
+        say!("If this rebuilds a cluster, first run `retract found --dir` on one of its folders.");
         Ok(())
     }
 }
@@ -127,7 +127,7 @@ fn open_store(dir: &Path) -> Result<Store<Folder>> {
     let folder = Folder::lock(dir)?;
     check_readable(dir, &folder)?;
     let (store, found) = Store::open(folder, Options::default()).with_context(|| cannot_use(dir))?;
-    found.damage.iter().for_each(|damage| eprintln!("{}: {damage}", dir.display()));
+    found.damage.iter().for_each(|damage| tell!("{}: {damage}", dir.display()));
     Ok(store)
 }
 
@@ -164,26 +164,22 @@ impl Whereabouts {
         self.elsewhere.retain(|doc| !stores.iter().any(|store| store.holds(doc)));
         if !self.elsewhere.is_empty() {
             let (amount, named) = (count(self.elsewhere.len(), "document"), name_some(&self.elsewhere));
-            eprintln!("warning: this folder lacks {amount} that had moved to other peers: {named}");
-            eprintln!(
+            tell!("warning: this folder lacks {amount} that had moved to other peers: {named}");
+            tell!(
                 "If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too."
             );
         }
         let old = &self.as_moved - &self.current;
         if !old.is_empty() {
             let (amount, named) = (count(old.len(), "document"), name_some(&old));
-            eprintln!("warning: this folder has {amount} only as of a move to other peers: {named}");
-            eprintln!(
-                "Later edits and changes of access are in those peers' backups. Restore any that you have left out."
-            );
+            tell!("warning: this folder has {amount} only as of a move to other peers: {named}");
+            tell!("Later edits and changes of access are in those peers' backups. Restore any that you have left out.");
         }
         let alarmed = BTreeSet::from_iter(self.alarms.into_iter().filter_map(|(doc, stands)| stands.then_some(doc)));
         if !alarmed.is_empty() {
             let (amount, named) = (count(alarmed.len(), "document"), name_some(&alarmed));
-            eprintln!("warning: {amount} had lost edits to damage before the backup was made: {named}");
-            eprintln!(
-                "An earlier backup may have them. Until then, or until the loss is accepted, `status` is not Safe."
-            );
+            tell!("warning: {amount} had lost edits to damage before the backup was made: {named}");
+            tell!("An earlier backup may have them. Until then, or until the loss is accepted, `status` is not Safe.");
         }
     }
 }
@@ -198,7 +194,7 @@ fn restore_file(path: &Path, stores: &mut [Store<Folder>], seen: &mut Whereabout
     let mut from = PastErrors::new(&file, file.metadata()?.len());
     let restored = Node::restore_to_lanes(&mut from, stores);
     if let Some(cause) = from.unread {
-        eprintln!("{}: a part of it cannot be read: {cause}", path.display());
+        tell!("{}: a part of it cannot be read: {cause}", path.display());
     }
     let Copied { documents, operations, moved, problems, mended, elsewhere, current, as_moved, alarms } = restored?;
     seen.alarms.extend(alarms);
@@ -206,10 +202,10 @@ fn restore_file(path: &Path, stores: &mut [Store<Folder>], seen: &mut Whereabout
     seen.current.extend(current);
     seen.as_moved.extend(as_moved);
     for damage in mended {
-        eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
+        tell!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }
     report(&problems, "the backup was added, but does not make up for the damage in the folder")?;
-    println!("Restored {} from {}.", amount(documents, operations), path.display());
+    say!("Restored {} from {}.", amount(documents, operations), path.display());
     report_moved(moved);
     Ok(())
 }
@@ -234,11 +230,11 @@ impl Verify {
             verified.mended.extend(in_lane(lane, mended));
             verified.problems.extend(in_lane(lane, problems));
         }
-        println!("Checked {}.", amount(verified.documents, verified.operations));
+        say!("Checked {}.", amount(verified.documents, verified.operations));
         report_unneeded(&verified.mended);
         verified.problems.extend(missing_lanes(&self.dir)?);
         report(&verified.problems, "the folder is damaged")?;
-        println!("Every {}checksum and hash is right.", if verified.mended.is_empty() { "" } else { "other " });
+        say!("Every {}checksum and hash is right.", if verified.mended.is_empty() { "" } else { "other " });
         Ok(())
     }
 
@@ -261,16 +257,16 @@ fn amount(documents: u64, operations: u64) -> String {
 
 fn report_moved(moved: u64) {
     if moved > 0 {
-        println!("It also holds {} that the peer had lately handed on to others.", count(moved, "document"));
+        say!("It also holds {} that the peer had lately handed on to others.", count(moved, "document"));
     }
 }
 
 fn report_unneeded(damage: &[String]) {
-    damage.iter().for_each(|damage| println!("No document needs these bytes any more: {damage}."));
+    damage.iter().for_each(|damage| say!("No document needs these bytes any more: {damage}."));
 }
 
 fn report(problems: &[String], verdict: &str) -> Result<()> {
-    problems.iter().for_each(|problem| eprintln!("{problem}"));
+    problems.iter().for_each(|problem| tell!("{problem}"));
     ensure!(problems.is_empty(), "{verdict}");
     Ok(())
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use retract_peer::access::{Claims, ClusterKey, Kind, new_claims};
 
+use crate::terminal::{say, tell};
+
 const MAX_NAME_CHARS: usize = 100;
 
 /// Keeps a token within what proxies allow in a header.
@@ -15,13 +17,13 @@ const MAX_GROUPS: usize = 100;
 
 pub fn init(path: &Path) -> Result<()> {
     ClusterKey::create(path)?;
-    println!("Wrote a new cluster's key to {}. Copy it to each server, and to nobody else.", path.display());
+    say!("Wrote a new cluster's key to {}. Copy it to each server, and to nobody else.", path.display());
     Ok(())
 }
 
 pub fn found(dir: &Path) -> Result<()> {
     retract_peer::found(dir).with_context(|| format!("cannot found a cluster in {}", dir.display()))?;
-    println!("Founded a cluster in {}. Start a peer there, and have the others join it.", dir.display());
+    say!("Founded a cluster in {}. Start a peer there, and have the others join it.", dir.display());
     Ok(())
 }
 
@@ -63,10 +65,10 @@ impl Grant {
 
     /// Scripts get the token alone, even if they merge both outputs.
     fn print(&self, claims: &Claims, token: &str) {
-        println!("{token}");
+        say!("{token}");
         if std::io::stderr().is_terminal() {
             let life = humantime::format_duration(self.expires);
-            eprintln!("It lasts {life}. To withdraw it sooner: retract revoke {}", claims.id);
+            tell!("It lasts {life}. To withdraw it sooner: retract revoke {}", claims.id);
         }
     }
 }

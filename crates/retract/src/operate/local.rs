@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mint;
 use super::signals::Signals;
+use crate::terminal::{say, tell};
 
 const CLUSTER_FILE: &str = "cluster.json";
 const MAX_PEERS: u16 = 1_000;
@@ -43,18 +44,18 @@ impl Up {
         let cluster = LocalCluster::start(&self.dir, self.peers.into(), Some(self.port))?;
         let file = cluster.file();
         for peer in &file.peers {
-            println!("{}  {}  process {}", peer.name, peer.url, peer.pid);
+            say!("{}  {}  process {}", peer.name, peer.url, peer.pid);
         }
-        println!(
+        say!(
             "\nEach peer counts as a machine of its own, but these \"machines\" share one disk: a saved edit survives \
              a peer's crash,\nnot this computer's loss. Documents and logs are in {}.\n",
             self.dir.display()
         );
         if self.peers == 1 {
-            println!("With one peer no edit can count as saved, since that takes two.\n");
+            say!("With one peer no edit can count as saved, since that takes two.\n");
         }
         let token = mint(&file.key_file, &super::login_name(), Kind::Admin)?;
-        println!(
+        say!(
             "Open the editor: {}\nCtrl-C stops the cluster.",
             crate::editor::link(&file.peers[0].url, &[("token", &token)])
         );
@@ -165,7 +166,7 @@ impl LocalCluster {
                 for (&index, child) in &mut self.children {
                     if let (true, Ok(Some(status))) = (running[index], child.try_wait()) {
                         running[index] = false;
-                        eprintln!("peer{index} has ended ({status}); the others keep running.");
+                        tell!("peer{index} has ended ({status}); the others keep running.");
                     }
                 }
             }

@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::logging::Log;
 use super::settings::Settings;
 use super::signals::Signals;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +43,7 @@ impl Args {
             }
         };
         if self.supervised {
-            println!("{}", serde_json::to_string(peer.profile())?);
+            say!("{}", serde_json::to_string(peer.profile())?);
             signals.interrupt(async {
                 tokio::select! {
                     () = stdin_closed() => {}
@@ -52,7 +53,7 @@ impl Args {
         } else {
             // Only to a terminal: a service's output ends up in a log, where a token does not belong.
             if let Some(token) = owner.filter(|_| std::io::stdout().is_terminal()) {
-                println!("Open the editor: {}", crate::editor::link(&peer.profile().url, &[("token", &token)]));
+                say!("Open the editor: {}", crate::editor::link(&peer.profile().url, &[("token", &token)]));
             }
             signals.interrupt(reloading);
         }
