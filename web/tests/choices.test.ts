@@ -1,6 +1,7 @@
 // The reviewer's choices for passages that others have changed.
 
 import { expect, test } from "vitest";
+import type { Redline } from "../src/api/types";
 import { type Tab, World } from "./browser";
 import { CONTRACT, replaced, REWRITE } from "./contract";
 
@@ -133,4 +134,30 @@ test("a reviewer whose choice lost a race is told, also after closing the receip
   await ana.page.reload();
   await ana.page.getByRole("radio", { name: "History" }).check();
   await ana.shows("Ana chose to put the original back. At the same time Cleo chose to keep", ".panel-body");
+});
+
+test("a reopened run shows that Keep was chosen, and a later revert goes by what it shows", async () => {
+  const { doc, run } = await contested();
+  const { client } = world.cluster.author("Cleo");
+  const { passages } = await client.get<Redline>(`/docs/${doc}/runs/${run}/passages`);
+  const kept = passages.filter((passage) => passage.contested).map(({ id }) => id);
+  await client.write(`/docs/${doc}/reverts`, { run, passages: kept, contested: "keep" });
+  const ana = await world.open("Ana", 0, { doc, run });
+  const chosen = (clause: string) => card(ana, clause).locator("label:has(:checked)").innerText();
+  for (const clause of ["3.1", "3.3"]) await expect.poll(() => chosen(clause)).toMatch(/^Keep as it reads now/);
+  await ana.button("Take back 3 changes, keep 2").click();
+  const left = CONTRACT.replace("30 days", "45 days");
+  await world.agreeOn(left.replace("may withhold", "shall never unreasonably retain"), doc, [ana]);
+
+  await ana.button("Close the receipt").click();
+  await ana.button(/Favour the Owner/).click();
+  await expect.poll(() => chosen("3.3")).toMatch(/^Keep as it reads now/);
+  await card(ana, "3.3")
+    .getByRole("radio", { name: /^Take back only/ })
+    .check();
+  await ana.page
+    .locator("li", { hasText: "shall never retain" })
+    .getByRole("button", { name: "Take back this change" })
+    .click();
+  await expect.poll(() => ana.text()).toMatch(/45 days[^]*Hirer (may withhold unreasonably|unreasonably may withhold)/);
 });

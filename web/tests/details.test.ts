@@ -1,7 +1,7 @@
 // Small things that a lawyer meets in a day's work.
 
 import { expect, test } from "vitest";
-import type { Redline } from "../src/api/types";
+import type { EditReply, Redline, RevertReply } from "../src/api/types";
 import { World } from "./browser";
 import { openWord } from "./docx";
 import { inspect } from "./inspect";
@@ -131,4 +131,69 @@ test("a reader's page holds still while someone types at the start of a long par
   await expect.poll(() => ana.text()).toContain("First of all");
   // The words may wrap otherwise, by a line.
   expect(Math.abs((await ana.point("w1000x")).y - before.y)).toBeLessThan(45);
+});
+
+test("a comment follows a few words through cuts and pastes, and quotes them once they are deleted", async () => {
+  const doc = await create();
+  await world.cluster.author("Ines").client.write(`/docs/${doc}/comments`, { find: "30 days", text: "Too short?" });
+  const [[ana], ben] = await Promise.all([
+    world.openAfar("Ana", { roundTripMs: 200 }, { doc }),
+    world.open("Ben", 1, { doc }),
+  ]);
+  const line = ana.page.locator(".cm-line:has(.commented)");
+  for (const after of ["one year", "Fees"]) {
+    await ben.place(" in 30 days", "select");
+    await ben.press("Control+x");
+    await ben.place(after);
+    await ben.press("Control+v");
+    await ben.saved();
+    await expect.poll(async () => (await line.allTextContents()).join()).toContain(`${after} in 30 days`);
+    expect(await ana.page.locator(".commented").allTextContents()).toEqual(["30 days"]);
+  }
+  await ben.place(" in 30 days", "select");
+  await ben.press("Delete");
+  await ana.shows(/no longer in the text\s+It was on “30 days”/, ".thread");
+});
+
+test("Accept takes only the changes that are listed", async () => {
+  const items = Array.from({ length: 130 }, (_, item) => `Pay item${item} in 30 days.`);
+  const doc = await create(items.join("\n\n"));
+  const edits = [{ find: "30 days", replace: "60 days", all: true }];
+  const { client } = world.cluster.author("bot", "agent");
+  const { run } = await client.write<EditReply>(`/docs/${doc}/edits`, { label: "Lengthen", edits });
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.button("Accept the 100 listed").click();
+  await ana.button("Show more to accept").click();
+  await ana.button("Accept 30").click();
+  await ana.shows("Accepted", "button.run");
+});
+
+test("Send does not list a comment that it leaves out", async () => {
+  const doc = await create();
+  const { client } = world.cluster.author("Ines");
+  await world.cluster.author("Ines").rewrite(doc, "Add", [["one year.", "one year. It renews."]]);
+  for (const find of ["Fees", "renews"])
+    await client.write(`/docs/${doc}/comments`, { find, text: `On ${find}`, shared: true });
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.getByRole("radio", { name: "Versions" }).check();
+  await ana.button("Show").last().click();
+  await ana.page.locator(".past").waitFor();
+  await ana.button("Send").click();
+  await ana.shows(/“On renews” is left out[^]*Include 1 shared comment\s+Ines: On Fees\s+Internal/, "dialog");
+});
+
+test("History says who undid each of two equal reverts, also once the run is taken back again", async () => {
+  const doc = await create();
+  const run = await world.cluster.author("bot", "agent").rewrite(doc, "Lengthen", [["30", "60"]]);
+  const step = (name: string, route: string, body: object) =>
+    world.cluster.author(name).client.write<RevertReply>(`/docs/${doc}/reverts${route}`, body);
+  const { revert } = await step("Ben", "", { run });
+  await step("Cleo", "", { run });
+  await step("Dev", `/${revert}/undo`, {});
+  await step("Ben", "", { run });
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  const badges = (who: string) => ana.page.locator("li.card", { hasText: who }).locator(".badge").allInnerTexts();
+  await expect.poll(() => badges("Cleo")).toEqual(["Undone by Dev"]);
+  expect(await badges("Ben took back")).toEqual(["Undone by Dev"]);
 });

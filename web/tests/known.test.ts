@@ -31,23 +31,21 @@ test.fails("K36: signing out reaches a tab at an unrelated address", async () =>
   expect(await second.page.locator("body").innerText()).toContain("Sign in to Retract");
 });
 
-test.fails("two who each begin a line at the text's end at once get a line each", async () => {
-  const [ana, ben] = await Promise.all([world.open("Ana", 0, {}, true), world.open("Ben", 1, {}, true)]);
-  // It depends on the order of their runs' random names.
-  for (let round = 0; round < 30; round++) {
-    const doc = await world.cluster.author("Ines").create("Hire", `Round ${round}.`);
-    for (const tab of [ana, ben]) await tab.page.goto(`${new URL(tab.page.url()).origin}/#doc=${doc}`);
-    await ben.place(`${round}.`);
-    await ben.press("Enter");
-    await ana.place(`${round}.\n`);
-    await ana.press("Enter");
-    await world.agreeOn(`Round ${round}.\n\n`, doc, [ana, ben]);
-    for (const tab of [ana, ben]) await tab.saved();
-    for (const tab of [ana, ben]) tab.network.delayMs = 300;
-    await Promise.all([ana.press("Enter"), ben.press("Enter")]);
-    await world.agreeOn(`Round ${round}.\n\n\n\n`, doc, [ana, ben]);
-    const [hers, his] = await Promise.all([ana.point(), ben.point()]);
-    expect(hers.y, "their carets' lines").not.toBe(his.y);
-    for (const tab of [ana, ben]) tab.network.delayMs = 0;
-  }
-});
+test.fails(
+  "two who press Enter at once, on the last line with words and the empty one below it, get a line each",
+  async () => {
+    const [ana, ben] = await Promise.all([world.open("Ana", 0, {}, true), world.open("Ben", 1, {}, true)]);
+    // It depends on the order of their runs' random names.
+    for (let round = 0; round < 30; round++) {
+      const doc = await world.cluster.author("Ines").create("Hire", `Round ${round}.\n`);
+      for (const tab of [ana, ben]) await tab.page.goto(`${new URL(tab.page.url()).origin}/#doc=${doc}`);
+      await Promise.all([ben.place(`${round}.`), ana.place(`${round}.\n`)]);
+      for (const tab of [ana, ben]) tab.network.hold(true);
+      await Promise.all([ana.press("Enter"), ben.press("Enter")]);
+      for (const tab of [ana, ben]) tab.network.hold(false);
+      await world.agreeOn(`Round ${round}.\n\n\n`, doc, [ana, ben]);
+      const [hers, his] = await Promise.all([ana.point(), ben.point()]);
+      expect(hers.y, "their carets' lines").not.toBe(his.y);
+    }
+  },
+);

@@ -55,3 +55,28 @@ test.for([
   await ana.press("Enter");
   await world.agreeOn(`Introduction.\n\n${right}\n\nEnd.`, doc, [ana, ben]);
 });
+
+test.for([2, 3])("two who each press Enter %i times at the text's end at once get a line each", async (times) => {
+  const tabs = await Promise.all([world.open("Ana", 0, {}, true), world.open("Ben", 1, {}, true)]);
+  // It depends on the order of their runs' random names.
+  for (let round = 0; round < 6; round++) {
+    const text = `Round ${round}.`;
+    const doc = await world.cluster.author("Ines").create("Hire", text);
+    for (const tab of tabs) await tab.page.goto(`${new URL(tab.page.url()).origin}/#doc=${doc}`);
+    for (const [index, tab] of tabs.entries()) {
+      await tab.place(text + "\n".repeat(index));
+      await tab.press("Enter");
+    }
+    for (let pressed = 1; pressed < times; pressed++) {
+      await world.agreeOn(text + "\n\n".repeat(pressed), doc, tabs);
+      for (const tab of tabs) await tab.saved().then(() => tab.network.hold(true));
+      await Promise.all(tabs.map((tab) => tab.press("Enter")));
+      await world.agreeOn(text + "\n\n".repeat(pressed + 1), doc, []);
+      for (const tab of tabs) tab.network.hold(false);
+    }
+    await world.agreeOn(text + "\n\n".repeat(times), doc, tabs);
+    await Promise.all([tabs[0].type("Hers."), tabs[1].type("His.")]);
+    const lines = async () => (await tabs[0].text()).split("\n").filter(Boolean).sort();
+    await expect.poll(lines).toEqual(["Hers.", "His.", text]);
+  }
+});

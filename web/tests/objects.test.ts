@@ -114,6 +114,7 @@ test.for(["Ctrl-Z", "Ctrl-Z offline", "a reload"])("wordui-7: a paste after %s b
   await world.agreeOn(text.replace(LATE, "").replace("both.", `both.${LATE}`), doc, [ana, ben]);
   await ana.press("Control+v");
   await ana.shows("That copy has only the words", ".notices");
+  await world.agreeOn(text.replace(LATE, "").replace("both.", `both.${LATE}Late sums bear interest.`), doc, [ana, ben]);
 });
 
 test("wordui-8: a note whose reference is deleted says so, and so does Send", async () => {

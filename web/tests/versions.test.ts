@@ -131,3 +131,13 @@ test("History calls the undo of a restore by that", async () => {
   await ana.page.getByRole("radio", { name: "History" }).check();
   await ana.shows("Ana undid the revert of the changes since a version", ".panel-body");
 });
+
+test("the box for a run under way does not quote another's words as its writer's", async () => {
+  const { doc, ana, ben } = await lengthened();
+  await world.cluster.author("drafter", "agent").rewrite(doc, "Add", [["consent.", "consent. It is written."]]);
+  await ben.place("is written.");
+  await ben.type(BEGUN);
+  await world.agreeOn(`${LONGER} It is written.${BEGUN}`, doc, [ana]);
+  await compare(ana, "Customer");
+  await ana.shows("what Ben is writing: their part of “It is written. The Customer may not”", ".under-way");
+});

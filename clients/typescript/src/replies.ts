@@ -501,6 +501,10 @@ export interface Thread {
    * Nothing shows between its anchors. It returns with its words.
    */
   detached: boolean;
+  /**
+   * If it is `detached`: the words that it was made on, up to 200 characters, if those are known.
+   */
+  first_quote?: string;
   kind: AuthorKind;
   len: number;
   /**
@@ -1410,6 +1414,10 @@ export interface Readings {
   by: string[];
   exact: string;
   keep: string;
+  /**
+   * An earlier revert chose `keep` for it, and that stands.
+   */
+  kept?: boolean;
   original: string;
   /**
    * Others' words that `original` deletes.
@@ -1551,6 +1559,7 @@ export interface Revert {
    * For the revert of an author, and its undos: that author's reverts, settlements and undos that it cancelled.
    */
   lifts?: string[];
+  once_undone_by?: Signed;
   reason: string;
   /**
    * It changed nothing, since an earlier one had done the same.

@@ -111,6 +111,10 @@ pub struct Thread {
     pub len: u32,
     /// What shows there now, up to 10,000 characters.
     pub quote: String,
+    /// If it is `detached`: the words that it was made on, up to 200 characters, if those are known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub first_quote: Option<String>,
     /// Oldest first.
     pub replies: Vec<Comment>,
     /// How many replies are left out, since the thread is far past its limit. Each author's latest are listed.

@@ -245,6 +245,10 @@ pub struct Revert {
     /// The undo that lifted it, also where it lost a race to that undo, or the revert of its author that cancelled it.
     #[schema(required = true)]
     pub undone_by: Option<Signed>,
+    /// In place of that: an undo that had lifted it, before the same edits were taken back again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub once_undone_by: Option<Signed>,
     /// Given for a settlement and its undos, whose `state` is `reverted` while it stands.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(nullable = false)]

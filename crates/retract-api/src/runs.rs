@@ -182,6 +182,9 @@ pub struct Readings {
     pub exact: String,
     pub keep: String,
     pub original: String,
+    /// An earlier revert chose `keep` for it, and that stands.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub kept: bool,
     /// The authors who have edited in or against it.
     pub by: Vec<String>,
     /// Others' words that `original` deletes.

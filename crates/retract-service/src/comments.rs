@@ -41,6 +41,8 @@ pub const YES: &str = "1";
 const PAGE_BYTES: usize = 8 << 20;
 /// What is made of a comment takes so many times its stored bytes.
 const COPIES: usize = 4;
+/// A thread keeps so many characters of the words that it was made on.
+const QUOTED_CHARS: usize = 200;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Note {
@@ -49,6 +51,9 @@ pub struct Note {
     pub shared: bool,
     /// A thread's start and end.
     pub anchors: Option<[String; 2]>,
+    /// What stood between them, to show once that has gone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quote: Option<String>,
     /// It came in a file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outside: Option<Outside>,
@@ -194,6 +199,7 @@ fn thread(document: &Document, (range, write): &Placed, unit: Unit) -> Option<Th
         at,
         len,
         quote,
+        first_quote: detached.then(|| Note::read(document, write.run, write.value)?.quote).flatten(),
         replies,
         unlisted,
     })
@@ -247,17 +253,15 @@ pub async fn add(handle: Handle, Body(request): Body<AddComment>) -> Result<Repl
     let content = ("comment", AddComment { key: None, wait_ms: None, base, ..request.clone() });
     let key = handle.caller.key(request.key.as_deref(), &content)?;
     let prepare = async {
-        let AnchorRange { start, end } = anchors(&handle, &request).await?;
+        let (AnchorRange { start, end }, quote) = anchors(&handle, &request).await?;
         let anchors = Some([start, end].map(|anchor| anchor.to_string()));
-        Ok((
-            THREADS.to_owned(),
-            to_value(&Note { text: request.text.clone(), shared: request.shared, anchors, ..Note::default() }),
-        ))
+        let (text, shared, quote) = (request.text.clone(), request.shared, Some(quote));
+        Ok((THREADS.to_owned(), to_value(&Note { text, shared, anchors, quote, ..Note::default() })))
     };
     write_note(&handle, (key, request.wait_ms), prepare).await
 }
 
-async fn anchors(handle: &Handle, request: &AddComment) -> Result<AnchorRange> {
+async fn anchors(handle: &Handle, request: &AddComment) -> Result<(AnchorRange, String)> {
     let base = match &request.base {
         Some(base) => parse_version("base", base)?,
         None => handle.read(|document| Ok(document.version())).await?,
@@ -281,7 +285,11 @@ async fn anchors(handle: &Handle, request: &AddComment) -> Result<AnchorRange> {
         _ => return Err(Failure::bad("say which words the comment is on: {find, clause?}, or {at, len, base}")),
     };
     let at = base.clone();
-    handle.look_back(&base, move |document| Ok(document.anchor_range_at(&at, stretch, unit)?)).await
+    let look = move |document: &mut Document| {
+        let range = document.anchor_range_at(&at, stretch, unit)?;
+        Ok((range, document.words_at(&at, &range, QUOTED_CHARS)?))
+    };
+    handle.look_back(&base, look).await
 }
 
 /// The thread that a comment begins or is a reply in, and the comment. Neither is deleted.

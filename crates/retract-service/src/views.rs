@@ -195,6 +195,9 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         redundant: info.redundant,
         undoes: info.undoes.map(|undone| document.listed_as(undone).to_string()),
         undone_by: info.undone_by.and_then(|undo| signed(document, document.listed_as(undo))),
+        once_undone_by: (info.undone_by.is_none() && info.settlement.is_none())
+            .then(|| signed(document, document.listed_as(document.first_undo_of(revert)?)))
+            .flatten(),
         settlement: info.settlement.map(settlement),
     })
 }
@@ -415,7 +418,8 @@ impl Text {
         let (before, after) = context(at.chars as usize..(at + len).chars as usize, &|range| self.slice(range));
         let (clause, section) = clauses.map(|[inner, outer]| (inner, outer)).unzip();
         let own = own.into_iter().map(|(at, len)| api::Extent { at: at.get(unit), len: len.get(unit) }).collect();
-        let readings = readings.map(|Readings { exact, keep, original, by, removes }| api::Readings {
+        let readings = readings.map(|Readings { exact, keep, original, kept, by, removes }| api::Readings {
+            kept,
             exact,
             keep,
             original,

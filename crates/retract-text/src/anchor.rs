@@ -7,14 +7,19 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use crate::checkout::View;
+use crate::checkout::{Standing, View};
 use crate::codec::{Bytes, Sink};
 use crate::history::History;
 use crate::local::{ChainIx, Effect, Op, RunIx, Slot};
+use crate::rules::deleted;
 use crate::{Document, Error, RunId, Size, Unit, Version};
 
 /// An operation's digest reads this many of its characters.
 const DIGESTED_CHARS: u32 = 32;
+/// A cut's paste is looked for this many operations before and after it.
+const PASTE_REACH: u32 = 200;
+/// A stretch follows its words through so many cuts and pastes in a row.
+const MOST_PASTES: usize = 16;
 
 /// The side of its character on which an anchor stands. It stays there when text is typed at its offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,6 +77,15 @@ impl Document {
         })?
     }
 
+    /// The start of a stretch's text at a version, up to `most` characters.
+    pub fn words_at(&mut self, version: &Version, range: &AnchorRange, most: usize) -> Result<String, Error> {
+        self.at(version, |view| {
+            let [start, end] =
+                [range.start, range.end].map(|it| view.offset_of_anchor(&it).map_or(0, |at| at.chars as usize));
+            view.slice(start..end.clamp(start, start + most))
+        })
+    }
+
     /// It is empty if a move has put its end before its start.
     pub fn range_of(&self, range: &AnchorRange) -> Option<Range<Size>> {
         let start = self.offset_of(&range.start)?;
@@ -79,12 +93,15 @@ impl Document {
     }
 
     /// Where some stretches are, each of which a run has named. Of one whose ends a move has parted since, that is the
-    /// longer of the two pieces at its ends.
+    /// longer of the two pieces at its ends. One whose words were cut and pasted is at the paste.
     pub fn stretches_of(&self, ranges: &[(AnchorRange, RunId)]) -> Vec<Option<Range<Size>>> {
         let (view, history) = (self.view(), &self.history);
         let moves = Vec::from_iter(view.applied_moves().into_iter().map(|one| (one.op, view.ends_of(&one))));
         let stretch = |(range, run): &(AnchorRange, RunId)| {
             let (start, end) = (self.offset_of(&range.start)?, self.offset_of(&range.end)?);
+            if let Some(pasted) = (start == end).then(|| view.pasted_stretch(range)).flatten() {
+                return Some(pasted);
+            }
             let naming = history.opening(history.find_run(*run).ok()?);
             let parting = moves.iter().filter(|&&(op, ((at, len), _))| {
                 let holds = [at <= start && start < at + len, at < end && end <= at + len];
@@ -105,6 +122,50 @@ impl Document {
 }
 
 impl View<'_> {
+    /// Where a stretch's words show, if they were cut and pasted as too little to be a move.
+    fn pasted_stretch(self, range: &AnchorRange) -> Option<Range<Size>> {
+        let mut ends = [self.history.slot_of(&range.start)?, self.history.slot_of(&range.end)?];
+        let mut passed = vec![self.history.writer(ends[0])];
+        while passed.len() <= MOST_PASTES && range.start != range.end {
+            let fragment = self.fragment(self.point_before(ends[0]).at);
+            let cuts = self.marks().hiders(fragment.marks(), ends[0].n).map(|(_, op)| op);
+            let mut cuts = Vec::from_iter(cuts.filter(|&op| self.standing(op) == Standing::InEffect));
+            cuts.sort_by(|a, b| self.history.by_age(a, b));
+            ends = cuts.into_iter().find_map(|cut| self.copies_in_paste(cut, ends, &passed))?;
+            let stretch = self.offset_of(self.point_before(ends[0]))..self.offset_of(self.point_after(ends[1]));
+            if stretch.start < stretch.end {
+                return Some(stretch);
+            }
+            passed.push(self.history.writer(ends[0]));
+        }
+        None
+    }
+
+    /// Two characters of a cut, in the nearest edit of its run that only wrote the same words and is not `passed`.
+    fn copies_in_paste(self, cut: Op, ends: [Slot; 2], passed: &[Op]) -> Option<[Slot; 2]> {
+        let history = self.history;
+        let taken_by = |op: Op| Vec::from_iter(history.effects(op).iter().filter_map(deleted).flat_map(|it| it.each()));
+        let is_solid = |slot: &Slot| !history.char(*slot).is_whitespace();
+        let taken = history.written(cut.into()).is_empty().then(|| taken_by(cut))?;
+        let [first, last] = ends.map(|end| taken.iter().position(|&it| it == end));
+        let solid_among = |slots: &[Slot]| slots.iter().filter(|it| is_solid(it)).count();
+        let (first, last) = (solid_among(&taken[..first?]), solid_among(&taken[..=last?]).checked_sub(1)?);
+        let words = Vec::from_iter(taken.iter().copied().filter(is_solid).map(|it| history.char(it)));
+        let held = history.chain(cut.chain).numbers::<true>();
+        let near = (1..=PASTE_REACH).flat_map(|by| [cut.seq.checked_add(by), cut.seq.checked_sub(by)]).flatten();
+        near.filter(|seq| first <= last && held.contains(seq)).map(|seq| Op { seq, ..cut }).find_map(|op| {
+            let written = history.written(op.into());
+            let is_alike = written.len() as usize >= words.len().max(2)
+                && written.each().filter(is_solid).map(|it| history.char(it)).eq(words.iter().copied());
+            let is_paste = is_alike
+                && self.standing(op) == Standing::InEffect
+                && !passed.contains(&op)
+                && !taken_by(op).iter().any(is_solid);
+            let nth = |n| written.each().filter(is_solid).nth(n);
+            is_paste.then(|| Some([nth(first)?, nth(last)?])).flatten()
+        })
+    }
+
     pub(crate) fn offset_of_anchor(self, anchor: &Anchor) -> Option<Size> {
         let history = self.history;
         let Some((run, n, tag)) = anchor.slot else {

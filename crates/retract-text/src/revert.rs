@@ -455,7 +455,7 @@ impl View<'_> {
     }
 
     /// The levels that a revert or an undo wrote on what was first selected, leaving out twins and lifted withdrawals.
-    fn levels_decided(&self, revert: RunIx) -> Vec<Level> {
+    pub(crate) fn levels_decided(&self, revert: RunIx) -> Vec<Level> {
         let written = |run: RunIx| {
             let mut levels = self.history.levels_turned(run);
             levels.retain(|&(target, _)| !self.history.targets[target as usize].own);

@@ -55,6 +55,19 @@ impl Document {
         Some(self.history.levels_turned(run).into_iter().chain(itself).collect())
     }
 
+    /// The undo that once lifted all of a revert, although the same edits may have been taken back again since.
+    pub fn first_undo_of(&self, revert: RunId) -> Option<RunId> {
+        let (view, history) = (self.view(), &self.history);
+        let lifter = |&(target, level): &Level| {
+            let lifts = |&&(op, next): &&(Op, u32)| level % 2 == 1 && next == level + 1 && view.counts(history, op);
+            history.uses(target).levels.iter().filter(lifts).map(|it| it.0).min_by(|a, b| history.by_age(a, b))
+        };
+        let run = view.find_revert(revert).ok().filter(|&run| history.run(run).opening.role != Role::Settle)?;
+        let lifters = view.levels_decided(run).iter().map(lifter).collect::<Option<Vec<_>>>()?;
+        let undo = history.run_of(lifters.first()?.chain);
+        matches!(undo.opening.role, Role::Undo(_)).then_some(undo.id)
+    }
+
     /// Whether reverts, undos or more `orders` for them have come since this was last asked.
     pub fn has_new_reverts(&mut self, orders: usize) -> bool {
         let count = self.history.revert_runs.len() + orders;

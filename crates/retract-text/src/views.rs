@@ -263,6 +263,8 @@ pub struct Readings {
     pub exact: String,
     pub keep: String,
     pub original: String,
+    /// An earlier revert chose `keep`, and that stands.
+    pub kept: bool,
     /// The authors who contest it.
     pub by: Vec<String>,
     /// Others' words that `original` deletes, each after its author.

@@ -4,6 +4,7 @@ import { useSignal } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { messageOf } from "../api/client";
 import type { Comment, Me, Thread } from "../api/types";
+import { cited } from "../review/spots";
 import { count, when } from "../ui/format";
 import { attempt, notifyBusy } from "../ui/notices";
 import { Act, Avatar, Dialog, Icon, Menu, Problem } from "../ui/parts";
@@ -169,6 +170,7 @@ function Card({ id, ...props }: Props & { id: string }) {
       )}
       {thread?.resolved && <span class="badge good">Resolved</span>}
       {thread?.detached && <span class="badge amber">Its words are no longer in the text</span>}
+      {thread?.first_quote && <p class="muted">It was on {cited([thread.first_quote])}.</p>}
       {thread &&
         [thread, ...thread.replies].map((said) => <Said key={said.comment} {...props} said={said} thread={thread} />)}
       {(isActive || comments.drafts.get(id)) && !comments.doc.readOnly.value && (

@@ -31,6 +31,8 @@ interface Caret {
   lost?: Lost;
   /** A colleague is retyping the words that it stood behind, or had selected. */
   trails?: "behind" | "around";
+  /** The user began the text's last line, and a colleague has begun one after it at the same moment. */
+  isOvertaken?: boolean;
 }
 
 /** On every change from the peer. Anything else that changes the text or moves the caret is the user's doing. */
@@ -39,10 +41,33 @@ export const carriedCaret = StateField.define<Caret>({
   create: () => ({ typed: false }),
   update(value, tr) {
     const effect = tr.effects.find((each) => each.is(carried));
-    if (effect) return { ...effect.value, typed: value.typed };
+    if (effect) {
+      const atEnd = ({ head }: SelectionRange, doc: Text) => head === doc.length;
+      const wasLast = value.typed && atEnd(tr.startState.selection.main, tr.startState.doc);
+      const isOvertaken = value.isOvertaken || (wasLast && !atEnd(tr.newSelection.main, tr.newDoc));
+      return { ...effect.value, typed: value.typed, isOvertaken };
+    }
     return tr.docChanged || tr.selection ? { typed: tr.docChanged } : value;
   },
 });
+
+/**
+ * An Enter at a line's end is stored after that end. On an empty line that was overtaken, it would race the colleague's
+ * next Enter for the same place, and both carets could end up on one line. So the new line goes above instead.
+ */
+export function lineAbove(state: EditorState): TransactionSpec | undefined {
+  const [{ doc }, { head, empty }] = [state, state.selection.main];
+  const line = doc.lineAt(head);
+  if (!state.field(carriedCaret).isOvertaken || !empty || line.number === 1 || /[^\r]/.test(line.text))
+    return undefined;
+  const insert = doc.line(line.number - 1).text.endsWith("\r") ? "\r\n" : "\n";
+  return {
+    changes: { from: line.from - insert.length, insert },
+    selection: { anchor: head + insert.length },
+    effects: carried.of({}),
+    filter: false,
+  };
+}
 
 /** A selection that a move has parted would span all that lies between, so it shrinks to its head. */
 function followed(state: EditorState, follow: Follow): EditorSelection {

@@ -24,7 +24,7 @@ import { inline } from "../word/inline";
 import { known } from "../word/paragraphs";
 import { awaitedPaste, awaitedWords } from "./awaitedPaste";
 import { bookmarked } from "./bookmark";
-import { carriedCaret, carrySelection, shieldDrag } from "./carry";
+import { carriedCaret, carrySelection, lineAbove, shieldDrag } from "./carry";
 import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
 import { lineEnds } from "./lineEnds";
@@ -82,8 +82,9 @@ function page(label: string, { isWord, isMarkdown }: LiveDocument): Extension {
 
 /** Plain breaks only: the stock command also trims spaces and indents, which would be edits that nobody made. */
 const newLine: Command = (view) => {
-  if (!view.state.readOnly)
-    view.dispatch(view.state.replaceSelection("\n"), { scrollIntoView: true, userEvent: "input" });
+  const { state } = view;
+  if (!state.readOnly)
+    view.dispatch(lineAbove(state) ?? state.replaceSelection("\n"), { scrollIntoView: true, userEvent: "input" });
   return true;
 };
 

@@ -30,6 +30,11 @@ function overlap(a: Extent, b: Extent): boolean {
   return a.at <= b.at + b.len && b.at <= a.at + a.len;
 }
 
+/** What stands until the reviewer chooses: an earlier revert's `keep`, or the default. */
+function standing({ readings }: Passage): Choice {
+  return readings?.kept ? "keep" : "exact";
+}
+
 /**
  * Each choice names its passage, also when one is made for all. So a passage that someone edits after the preview gets
  * the default, and no words are deleted that the reviewer was not shown.
@@ -39,8 +44,8 @@ export class Choices {
   /** The passages whose choice was dropped, because it would now do something else. */
   readonly lapsed = signal(new Map<string, Choice>());
 
-  of({ id }: Passage): Choice {
-    return this.made.value.get(id)?.choice ?? "exact";
+  of(passage: Passage): Choice {
+    return this.made.value.get(passage.id)?.choice ?? standing(passage);
   }
 
   get any(): boolean {
@@ -50,12 +55,14 @@ export class Choices {
   /** For a preview of the whole run. A passage's ID names its edits also once the run has written more there. */
   all(passages: readonly Passage[]): Record<string, Choice> {
     const gone = new Set(passages.filter(({ reverted }) => reverted).map(({ id }) => id));
-    return Object.fromEntries([...this.made.value].flatMap(([id, { choice }]) => (gone.has(id) ? [] : [[id, choice]])));
+    const made = [...this.made.value].flatMap(([id, { choice }]) => (gone.has(id) ? [] : [[id, choice] as const]));
+    return { ...this.for(passages.filter(({ readings }) => readings?.kept)), ...Object.fromEntries(made) };
   }
 
-  /** For a request about these passages. */
+  /** For a request about these passages. One that was kept is always named, since a wider revert would end that. */
   for(passages: readonly Passage[]): Record<string, Choice> {
-    const chosen = passages.filter((passage) => passage.contested && !passage.reverted && this.of(passage) !== "exact");
+    const isNamed = (passage: Passage) => [this.of(passage), standing(passage)].some((choice) => choice !== "exact");
+    const chosen = passages.filter((passage) => passage.contested && !passage.reverted && isNamed(passage));
     return Object.fromEntries(chosen.map((passage) => [passage.id, this.of(passage)]));
   }
 
@@ -63,7 +70,7 @@ export class Choices {
     const [made, lapsed] = [new Map(this.made.value), new Map(this.lapsed.value)];
     for (const seen of passages) {
       lapsed.delete(seen.id);
-      if (choice === "exact") made.delete(seen.id);
+      if (choice === "exact" && standing(seen) === "exact") made.delete(seen.id);
       else made.set(seen.id, { choice, seen });
     }
     [this.made.value, this.lapsed.value] = [made, lapsed];

@@ -82,15 +82,21 @@ function UnderWay(props: { changes: Changes; taken: string[]; take: (runs: strin
       <legend>Still being written. This stays unless you tick it.</legend>
       {names.map((name) => {
         const own = runs.filter((by) => creditOf(by) === name).map(({ run }) => run);
-        const isOwn = ({ by = [] }: Hunk) => by.some(({ run }) => own.includes(run));
-        const words = hunks.filter(isOwn).map(({ inserted, removed }) => inserted || removed);
+        const isOwn = ({ run }: Writer) => own.includes(run);
+        const touched = hunks.filter(({ by }) => by?.some(isOwn));
+        // A difference that several have made does not say which words are whose.
+        const isShared = ({ by = [] }: Hunk) => !by.every(isOwn);
+        const quote = (lead: string, some: Hunk[]) =>
+          some.length ? [lead + cited(some.map(({ inserted, removed }) => inserted || removed))] : [];
+        const alone = touched.filter((hunk) => !isShared(hunk));
+        const words = [...quote("", alone), ...quote("their part of ", touched.filter(isShared))];
         const isTaken = taken.includes(own[0]!);
         const toggle = () => take(isTaken ? taken.filter((run) => !own.includes(run)) : [...taken, ...own]);
         return (
           <label class="choice" key={name}>
             <input type="checkbox" checked={isTaken} onChange={toggle} />
             <span>
-              Also take back what <strong>{name}</strong> is writing{words.length > 0 && `: ${cited(words)}`}
+              Also take back what <strong>{name}</strong> is writing{words.length > 0 && `: ${words.join(", and ")}`}
             </span>
           </label>
         );

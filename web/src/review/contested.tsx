@@ -10,6 +10,7 @@ import { type Card, quoted } from "./spots";
 
 const ORDER = Object.keys(CHOICES) as Choice[];
 const FOR_ALL: Record<Choice, string> = { exact: "Run's words only", keep: "Keep", original: "Original" };
+const CHOSEN: Record<Choice, string> = { exact: "to take it back", keep: "to keep it", original: "the original" };
 /** A reading is cut short only when it is very long. What a choice deletes is always named in full. */
 const MOST_READ = 1200;
 const MOST_CARDS = 3;
@@ -63,10 +64,10 @@ function ContestedCard({ review, passage, cards }: { review: Review; passage: Co
           <Change passage={passage} bare />
         </span>
       </button>
+      {passage.readings.kept && <p class="note">An earlier revert kept this.</p>}
       {lapsed && (
         <p class="deletes" role="alert">
-          This was changed again after you chose {lapsed === "keep" ? "to keep it" : "the original"}. Read it, and
-          choose again.
+          This was changed again after you chose {CHOSEN[lapsed]}. Read it, and choose again.
         </p>
       )}
       <div class="options" role="radiogroup" aria-label={heading}>

@@ -86,8 +86,13 @@ function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; rev
 }
 
 /** The first undo of a step that has not been undone in turn. */
-function undoOf({ revert }: Revert, all: Revert[]): Revert | undefined {
+function undoOf({ revert }: Pick<Revert, "revert">, all: Revert[]): Revert | undefined {
   return all.findLast((other) => other.undoes === revert && !other.redundant && !undoOf(other, all));
+}
+
+/** An undo of an equal revert lifts this one too. */
+function sharedUndoOf({ once_undone_by: undo }: Revert, all: Revert[]) {
+  return undo && !undoOf(undo, all) ? undo : undefined;
 }
 
 /** A later step has turned the same edits the other way, so undoing this one would change nothing. */
@@ -132,7 +137,7 @@ function Entry({
   // `undone_by` names whoever last set the state, which may be a later reviewer than the one who undid this.
   const undoer = revert.undone_by
     ? (all.findLast(({ undoes }) => undoes === revert.revert) ?? revert.undone_by)
-    : undoOf(revert, all);
+    : (undoOf(revert, all) ?? sharedUndoOf(revert, all));
   const standing =
     !revert.redundant && !undoer && reverting === (revert.state === "reverted") && !isOvertaken(revert, all);
   const { actions } = space.review;

@@ -147,10 +147,12 @@ export class Review {
       // A preview is true of one version, so the page stops there, and must have passed the redline's by then.
       const stopping = this.mode.value === "after";
       if (stopping) session.stopAt(null);
-      const choices = stopping || this.choices.any ? this.choices.all((await passages).passages) : {};
       // With `include_unseen` the preview shows what this peer holds, and never waits for the writer's.
-      const body = { run, choices, include_unseen: true, dry_run: true, unit: "utf16" };
-      const [redline, preview] = await Promise.all([passages, client.post<RevertReply>(`${route}/reverts`, body)]);
+      const body = { run, include_unseen: true, dry_run: true, unit: "utf16" };
+      const ask = (choices: object) => client.post<RevertReply>(`${route}/reverts`, { ...body, choices });
+      const [redline, plain] = await Promise.all([passages, stopping || this.choices.any ? undefined : ask({})]);
+      const choices = this.choices.all(redline.passages);
+      const preview = plain && !Object.keys(choices).length ? plain : await ask(choices);
       if (stopping && this.mode.value === "after") session.stopAt(preview.version);
       const holder = await this.holderOf(redline.run);
       const versions = [redline.version, preview.version];

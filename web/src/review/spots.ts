@@ -125,10 +125,10 @@ const CHECKS: Record<Why | "repeated", Wording> = {
   term: ["Defined term", (entries) => `${what(entries)} is no longer defined, or has been replaced everywhere else.`],
   beside: ["May depend on it", (entries) => `${who(entries)} wrote ${what(entries)} beside text that is taken back.`],
   copied: [
-    "Copied",
+    "Same words",
     (entries) =>
       entries.some(({ len }) => len)
-        ? `${who(entries)} copied the run's words here, and the copy stays.`
+        ? `${who(entries)} wrote words here that match some that are taken back. They stay.`
         : `${who(entries)} deleted a sentence here that the run had repeated, so neither is left.`,
   ],
   markup: ["Formatting", () => "Bold or italic marks are left unpaired."],

@@ -1,7 +1,7 @@
 // One run under review: what it changed, what a revert would keep, and the buttons that take it back.
 
-import { useSignal } from "@preact/signals";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { type Signal, signal } from "@preact/signals";
+import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
@@ -139,7 +139,7 @@ function effectOf({ passages, contested, cards }: Study, choices: Choices) {
   };
 }
 
-function Confirm({ review, study }: { review: Review; study: Study }) {
+function Confirm({ review, study, limit }: { review: Review; study: Study; limit: Signal<number> }) {
   const { run, holder } = study;
   if (holder) {
     const others = new Set(holder.runs).size - 1;
@@ -162,6 +162,9 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const [read, unread] = [review.reading.read.value!, review.reading.unread(study)];
   const decided = new Set(study.passages.filter(({ review }) => review !== "open").map(({ id }) => id));
   const open = read.passages.filter(({ id, review }) => review === "open" && !decided.has(id));
+  const below = new Set(study.passages.slice(limit.value).map(({ id }) => id));
+  const listed = open.filter(({ id }) => !below.has(id)).map(({ id }) => id);
+  const isAll = listed.length === open.length;
   const readOn = () => {
     const first = study.passages.find(({ id }) => unread.has(id));
     if (first) review.goTo(first.at);
@@ -224,15 +227,20 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
             ? "Taking back…"
             : `Take back ${taken ? count(taken, "change") : "1 run but no words"}${kept ? `, keep ${kept}` : ""}`}
         </Act>
-        {open.length > 0 && !isImport(run) && (
+        {!listed.length && !isAll && (
+          <button type="button" onClick={() => (limit.value *= 3)}>
+            Show more to accept
+          </button>
+        )}
+        {listed.length > 0 && !isImport(run) && (
           <Act
             class="accept"
             type="button"
-            busy={review.actions.doing.value === `accept ${run.run}`}
-            about={open.map(({ id }) => id)}
-            onClick={() => review.accept(read, true)}
+            busy={review.actions.doing.value === `accept ${isAll ? run.run : listed.join()}`}
+            about={listed}
+            onClick={() => review.accept(read, true, isAll ? undefined : listed)}
           >
-            <Icon name="check" /> Accept {open.length}
+            <Icon name="check" /> Accept {isAll ? open.length : `the ${listed.length} listed`}
           </Act>
         )}
       </div>
@@ -264,10 +272,9 @@ function Details({ space, run }: { space: Workspace; run: Run }) {
   );
 }
 
-function Preview({ space, study }: { space: Workspace; study: Study }) {
+function Preview({ space, study, limit }: { space: Workspace; study: Study; limit: Signal<number> }) {
   const { review, doc } = space;
   const { run, passages, contested } = study;
-  const limit = useSignal(FIRST_ROWS);
   const asked = new Set<string | null>(contested.map(({ id }) => id));
   const others = study.cards.filter((card) => !asked.has(card.passage));
   const unread = review.reading.news(study);
@@ -311,6 +318,8 @@ export function StudyPanel({ space }: { space: Workspace }) {
   const { review, runs } = space;
   const [id, study] = [review.selected.value!, review.study.value];
   const run = study?.run ?? runs.find(id);
+  /** How many changes are listed. No other is accepted. */
+  const limit = useMemo(() => signal(FIRST_ROWS), [id]);
   const back = useRef<HTMLButtonElement>(null);
   useLayoutEffect(() => back.current!.focus(), []);
   return (
@@ -328,12 +337,12 @@ export function StudyPanel({ space }: { space: Workspace }) {
       </div>
       <div class="panel-body">
         {study ? (
-          <Preview space={space} study={study} />
+          <Preview space={space} study={study} limit={limit} />
         ) : (
           !review.actions.refusal.value && <p class="empty">Loading the preview…</p>
         )}
       </div>
-      {study && !space.doc.readOnly.value && <Confirm review={review} study={study} />}
+      {study && !space.doc.readOnly.value && <Confirm review={review} study={study} limit={limit} />}
     </>
   );
 }

@@ -8,7 +8,7 @@ import { OBJECT } from "../sync/changes";
 import { isMarkOf, markOf } from "../sync/cuts";
 import type { LiveDocument } from "../sync/document";
 import { notify } from "../ui/notices";
-import { shownIn } from "./inline";
+import { isNoteMark, shownIn } from "./inline";
 
 /** XML has no way to write these. Word's own copies have a line break as U+000B. */
 const UNWRITABLE = /[\0-\x08\x0B-\x1F\uFFFC\uFFFE\uFFFF]/g;
@@ -19,7 +19,7 @@ interface Clip {
   /** Marks the text on the clipboard. */
   mark: string;
   /** Where in that each object's words begin and end. */
-  objects: [from: number, to: number][];
+  objects: [from: number, to: number, isNoteMark?: boolean][];
 }
 
 let clip: Clip | undefined;
@@ -31,7 +31,7 @@ function copied(state: EditorState, from: number, text: string): string {
   let growth = 0;
   const shown = text.replaceAll(OBJECT, (_object, at: number) => {
     const words = isWordless ? OBJECT : shownIn(state, from + at, from + at + 1);
-    objects.push([at + growth, at + growth + words.length]);
+    objects.push([at + growth, at + growth + words.length, isNoteMark(state, from + at)]);
     growth += words.length - 1;
     return words;
   });
@@ -55,6 +55,13 @@ function cutText(shown: string, { objects }: Clip, mark: string): string | undef
   return forms.find((it) => isMarkOf(mark, it));
 }
 
+function withoutNoteMarks(shown: string, { objects }: Clip): string {
+  return objects.reduceRight(
+    (text, [from, to, isMark]) => (isMark ? text.slice(0, from) + text.slice(to) : text),
+    shown,
+  );
+}
+
 export function pasting(doc: LiveDocument): Extension {
   const { sharedCut } = doc;
   let lacksObjects = false;
@@ -66,7 +73,8 @@ export function pasting(doc: LiveDocument): Extension {
   const pasted = (text: string) => {
     const { own, cut, awaits } = read(text);
     lacksObjects = own !== undefined && (!cut || awaits !== undefined);
-    return cut && !awaits ? cut : text.replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
+    if (cut && !awaits) return cut;
+    return (own ? withoutNoteMarks(text, own) : text).replaceAll("\v", "\u2028").replace(UNWRITABLE, "");
   };
   const awaited = (text: string, view: EditorView): Awaited | undefined => {
     const mark = read(text).awaits;

@@ -34,6 +34,7 @@ function drawn({ kind, shown }: Embedded): Decoration {
   const object = Decoration.replace({
     widget: new Words("span", `word-object ${name ? "word-named " : ""}word-${kind}`, text || "…"),
     shown,
+    isMark: kind === "footnote" || kind === "endnote" || kind === "note_number",
   });
   // So a mark that ends with the object, as a match of Find may, takes it in.
   return Object.assign(object, { endSide: locked.endSide });
@@ -91,6 +92,15 @@ export function shownIn(state: EditorState, from: number, to: number): string {
       (at, _to, { spec }: { spec: { shown?: string } }) => void (spec.shown && shown.set(at, spec.shown)),
     );
   return state.sliceDoc(from, to).replaceAll(OBJECT, (_object, index: number) => shown.get(from + index) ?? "");
+}
+
+/** Whether an object is the mark of a note, whose number means nothing without that. */
+export function isNoteMark(state: EditorState, at: number): boolean {
+  let found = false;
+  state.field(marks, false)?.between(at, at + 1, (from, _to, { spec }: { spec: { isMark?: boolean } }) => {
+    found ||= from === at && spec.isMark === true;
+  });
+  return found;
 }
 
 /** Whether a change would delete locked text, or write inside it. */

@@ -99,7 +99,10 @@ export function SendDialog({ space, onClose }: { space: Workspace; onClose: () =
     );
     return () => void (isWanted = false);
   }, [since.value, past]);
-  const going = comments.threads.value.filter(({ shared, detached }) => shared && (past || !detached));
+  const staying = new Set(trial.value?.warnings.map(({ kind, run }) => kind === "comment_left_out" && run));
+  const going = comments.threads.value.filter(
+    ({ comment, shared, detached }) => shared && (past || !detached) && !staying.has(comment),
+  );
   const shared = going.flatMap((thread) => [thread, ...thread.replies.filter(({ shared }) => shared)]);
   const leftOut = (notes.value ?? []).map(
     (words) => `The note “${shorten(words, 200)}” is left out, because its reference was deleted.`,

@@ -352,6 +352,7 @@ class Thread:
     len: int
     quote: str
     replies: list[Comment]
+    first_quote: str | None
     outside: str | None
     unlisted: int | None
 
@@ -833,6 +834,7 @@ class Readings:
     original: str
     by: list[str]
     removes: list[Removal]
+    kept: bool
 
 
 @dataclass(frozen=True)
@@ -1030,6 +1032,7 @@ class Revert:
     undoes: str | None
     undone_by: Signed | None
     lifts: list[str]
+    once_undone_by: Signed | None
     restores: bool
     settlement: Settlement | None
 
@@ -1064,6 +1067,7 @@ class Report:
     undoes: str | None
     undone_by: Signed | None
     lifts: list[str]
+    once_undone_by: Signed | None
     restores: bool
     settlement: Settlement | None
     version: str

@@ -180,7 +180,8 @@ impl Job {
             ];
             if let Some((_, why)) = reasons.into_iter().find(|(holds, _)| *holds) {
                 let message = format!("The comment “{:.80}” is left out, since {why}.", thread.text);
-                self.warnings.push(warning(WarningKind::CommentLeftOut, message));
+                let run = Some(thread.comment);
+                self.warnings.push(FileWarning { run, ..warning(WarningKind::CommentLeftOut, message) });
             } else {
                 threads.push(self.thread(&thread));
             }

@@ -163,7 +163,9 @@ impl Survey<'_> {
         let passage = self.describe(traced, (passage.id, false), &traced.core, &cells);
         let kept = Supposal::of(self.scene.view, &self.scene.scope, &self.keeping_passage(traced, &traced.edits));
         let spell = |it: &Rewrite| self.rehearse(traced, &cells, None, it).unwrap_or_else(|| it.spell(&cells));
+        let (view, edits) = (self.scene.view, traced.edits.to_vec());
         let readings = Readings {
+            kept: view.history.by_run(edits, false).into_iter().any(|edits| !view.sparers(&edits).is_empty()),
             exact: spell(&exact),
             keep: self
                 .rehearse(traced, &cells, Some(&kept), &Rewrite::default())

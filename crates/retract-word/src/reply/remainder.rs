@@ -8,7 +8,7 @@ use super::{Comparer, NotApplied, Unapplied};
 use crate::codes::Namer;
 use crate::details::essence;
 use crate::layout::{Line, Showing, Value};
-use crate::map::{FrameKind, HIDDEN, ILLEGIBLE, ObjectKind};
+use crate::map::{FrameKind, HIDDEN, ILLEGIBLE, ObjectKind, STRUCK};
 use crate::{Layout, Map};
 
 /// To Word a link is a field.
@@ -116,7 +116,7 @@ impl Comparer<'_> {
 
     pub(super) fn list_remainder(&mut self, outcome: &Outcome) {
         let (ours, file) = (outcome.ours, self.file);
-        let mut changed = Vec::<(Unapplied, Range<usize>)>::new();
+        let mut changed = Vec::<((Unapplied, Option<bool>), Range<usize>)>::new();
         // LibreOffice gives the paragraph after a deleted mark the properties of the one before.
         let (mut is_joined, mut follows_deleted_mark, mut is_renumbered, mut shown) = (false, false, false, 0);
         for theirs in 0..file.chars.len() {
@@ -159,8 +159,10 @@ impl Comparer<'_> {
                     && (is_first
                         || has_words && (has_other_look || is_shifted || kind(ours, own_line) != kind(file, line)))
                 {
-                    while changed.pop_if(|(kind, chars)| *kind == Unapplied::Format && chars.start >= start).is_some() {
-                    }
+                    while changed
+                        .pop_if(|(it, chars)| *it == (Unapplied::Format, None) && chars.start >= start)
+                        .is_some()
+                    {}
                     let text = format!("{} {}", if is_first { &new[0] } else { "" }, file.shown(start..theirs));
                     self.list(Unapplied::Format, start, text.trim().to_owned());
                 }
@@ -175,7 +177,7 @@ impl Comparer<'_> {
                 let kind = if switched & (HIDDEN | ILLEGIBLE) != 0 && (!file.floats(theirs) || switched & HIDDEN != 0) {
                     Unapplied::HiddenText
                 } else if c == crate::OBJECT && !ours.object(own).is_some_and(|it| is_worded(ours.layout.map, it)) {
-                    if switched & crate::map::STRUCK == 0 { continue } else { Unapplied::Format }
+                    if switched & STRUCK == 0 { continue } else { Unapplied::Format }
                 } else if ours.link(own) != file.link(theirs) {
                     LINK
                 } else if switched != 0 && !is_joined || has_other_look || is_translated {
@@ -183,6 +185,9 @@ impl Comparer<'_> {
                 } else {
                     continue;
                 };
+                // That changes what the words say, so it is told apart from other formats.
+                let is_striking = kind == Unapplied::Format && switched & STRUCK != 0;
+                let kind = (kind, is_striking.then(|| file.formats[theirs] & STRUCK != 0));
                 let is_next = |chars: &Range<usize>| {
                     file.chars[chars.end..theirs].iter().all(|&c| c != '\n' && c.is_whitespace())
                 };
@@ -192,9 +197,11 @@ impl Comparer<'_> {
                 }
             }
         }
-        for (kind, chars) in changed {
+        for ((kind, is_struck), chars) in changed {
             let address = Some(file.link(chars.start).0).filter(|it| kind == LINK && !it.is_empty());
-            self.list(kind, chars.start, file.shown(chars) + &address.map(|it| format!(" <{it}>")).unwrap_or_default());
+            let striking = is_struck.map(|it| if it { "struck through" } else { "no longer struck through" });
+            let remark = address.map(|it| format!(" <{it}>")).or(striking.map(|it| format!(" <{it}>")));
+            self.list(kind, chars.start, file.shown(chars) + &remark.unwrap_or_default());
         }
         self.list_pages(ours);
         self.list_unseen();

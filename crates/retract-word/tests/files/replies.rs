@@ -86,7 +86,7 @@ fn what_no_edit_can_say_is_listed_with_its_words() {
         (
             file(&line.replacen("<w:r>", "<w:r><w:rPr><w:strike/></w:rPr>", 1), &rows[..1], &end),
             Unapplied::Format,
-            "Seller pays.",
+            "Seller pays. <struck through>",
         ),
     ];
     for (returned, kind, text) in cases {
