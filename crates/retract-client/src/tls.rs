@@ -14,8 +14,7 @@ use rustls::{
 /// that is not `secure` trusts nothing.
 pub fn config(secure: bool) -> Result<ClientConfig, Error> {
     // This fails only if the program has already chosen a provider, which then serves.
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let provider = CryptoProvider::get_default().expect("one has been installed");
     let builder = ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
     if !secure {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
@@ -64,9 +65,9 @@ fn laptop_name(token_id: &str) -> String {
     format!("t{token_id}.laptop.retract.invalid")
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange, but it is small and builds everywhere")]
-pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+/// For links. Earlier releases insist on P-384, and would cost a dialler that led with anything else a round trip.
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::SECP384R1], ..aws_lc_rs::default_provider() })
 }
 
 /// The name that a dialler expects of every server.

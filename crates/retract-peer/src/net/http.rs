@@ -194,10 +194,49 @@ fn acceptor(certificate: &Path, key: &Path) -> Result<(TlsAcceptor, AbortHandle)
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain: Vec<CertificateDer> = chain.map_err(|error| unusable(certificate, &error))?;
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
-    let config = rustls::ServerConfig::builder_with_provider(crate::access::tls::provider())
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain.clone(), private_key)
         .map_err(|error| unusable(certificate, &error))?;
     Ok((Arc::new(config).into(), tokio::spawn(super::expiry::watch(chain[0].clone())).abort_handle()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::crypto::CryptoProvider;
+    use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
+    use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn our_client_gets_the_cheap_hybrid_key_exchange_and_an_earlier_one_needs_no_second_try() {
+        let (folder, made) = (tempfile::tempdir().unwrap(), rcgen::generate_simple_self_signed(["a".into()]).unwrap());
+        let write = |name: &str, der: &[u8]| {
+            let text = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, der);
+            std::fs::write(folder.path().join(name), format!("-----BEGIN {name}-----\n{text}\n-----END {name}-----\n"))
+                .map(|()| folder.path().join(name))
+        };
+        let chain = write("CERTIFICATE", made.cert.der()).unwrap();
+        let (acceptor, _) =
+            acceptor(&chain, &write("PRIVATE KEY", made.signing_key.serialized_der()).unwrap()).unwrap();
+
+        let ours = CryptoProvider::clone(retract_client::tls_config(false).unwrap().crypto_provider());
+        let earlier = CryptoProvider { kx_groups: vec![SECP384R1, X25519, SECP256R1], ..ours.clone() };
+        for (provider, group) in [(ours, NamedGroup::X25519MLKEM768), (earlier, NamedGroup::secp384r1)] {
+            let mut roots = RootCertStore::empty();
+            roots.add(made.cert.der().clone()).unwrap();
+            let config = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+            let connector =
+                TlsConnector::from(Arc::new(config.unwrap().with_root_certificates(roots).with_no_client_auth()));
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let (client, _) =
+                tokio::try_join!(connector.connect("a".try_into().unwrap(), near), acceptor.accept(far)).unwrap();
+            let session = client.get_ref().1;
+            assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), group);
+            assert_eq!(session.handshake_kind(), Some(HandshakeKind::Full));
+        }
+    }
 }
