@@ -1,7 +1,6 @@
 //! This peer's copies, as the queue, a search and a list by activity go through them.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Unbounded};
 
 use retract_text::Document;
 
@@ -65,7 +64,9 @@ impl Node {
         let (mut slice, mut budget) = (Slice::default(), self.tuning.walk_documents);
         let to_examine = &mut self.agenda.residency.to_examine;
         let has_room = to_examine.len() < budget;
-        for (&doc, replica) in self.docs.range_mut((after.map_or(Unbounded, Excluded), Unbounded)) {
+        let mut last = after;
+        while let Some((doc, replica)) = self.docs.first_after(last) {
+            last = Some(doc);
             budget = budget.saturating_sub(if replica.follow_waiting() { FOLLOWING_COST } else { 1 });
             if replica.is_created() && !replica.needs_upgrade() {
                 if replica.knows_what_waits() {

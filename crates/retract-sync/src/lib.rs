@@ -10,7 +10,7 @@
 //!
 //! | Concern | In `replica/` | Around it |
 //! | --- | --- | --- |
-//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `lanes`, `placement`, `catalog`, `census` |
+//! | Who is in the cluster, and where a document lives | | `founding`, `roster`, `gossip`, `identity`, `drain`, `lanes`, `placement`, `catalog`, `copies`, `census` |
 //! | Which servers hold it | | `holders` |
 //! | Which change a key stands for | | `agreement`, `spare` |
 //! | Which formats are written | | `level` |
@@ -43,6 +43,7 @@ mod companions;
 mod config;
 mod contacts;
 mod containment;
+mod copies;
 mod disk_health;
 mod drain;
 mod editing;

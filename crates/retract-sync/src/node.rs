@@ -11,6 +11,7 @@ use crate::anti_entropy::Digests;
 use crate::bulk::Subject;
 use crate::clocks::Clocks;
 use crate::contacts::Contacts;
+use crate::copies::Copies;
 use crate::endings::Endings;
 use crate::fitness::Phase;
 use crate::founding::Outsiders;
@@ -64,7 +65,7 @@ pub struct Node {
     pub(crate) outsiders: Outsiders,
 
     /// Every document here. A replica's steps go through [`Node::with`].
-    pub(crate) docs: BTreeMap<DocId, Replica>,
+    pub(crate) docs: Copies,
     pub(crate) agenda: Agenda,
     pub(crate) twins: Twins,
     pub(crate) digests: Digests,
@@ -113,7 +114,7 @@ impl Node {
             gossip: Gossip::default(),
             contacts: Contacts::default(),
             outsiders: Outsiders::default(),
-            docs: BTreeMap::new(),
+            docs: Copies::default(),
             twins: Twins::default(),
             digests: Digests::default(),
             knowledge: Knowledge::recover(&recovered.blobs),
@@ -201,7 +202,7 @@ impl Node {
         self.split(doc).1
     }
 
-    fn split(&mut self, doc: DocId) -> (&mut BTreeMap<DocId, Replica>, Context<'_>) {
+    fn split(&mut self, doc: DocId) -> (&mut Copies, Context<'_>) {
         let cx = Context {
             doc,
             me: self.me,

@@ -3,7 +3,7 @@
 mod loads;
 mod room;
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, VecDeque};
 
 use retract_store::{DocKey, Request, Stored};
 use retract_text::Version;
@@ -59,8 +59,8 @@ impl Residency {
 impl Node {
     /// Gives a document that this peer has never held an empty copy to fill.
     pub(crate) fn ensure_replica(&mut self, doc: DocId) {
-        if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
-            place.insert(Replica::empty());
+        if !self.docs.contains_key(&doc) {
+            self.docs.insert(doc, Replica::empty());
             self.twins.insert(doc);
             self.with(doc, Replica::begin_empty);
         }
