@@ -17,6 +17,9 @@ mod memory;
 mod metrics;
 mod net;
 mod news;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+mod pages;
 mod peer;
 mod priority;
 mod rhythm;

@@ -1,4 +1,5 @@
-//! Gives the memory of evicted documents back to the system, which the GNU allocator does not do unasked.
+//! Gives the memory of evicted documents back to the system, which the GNU allocator does not do unasked, and has
+//! what a busy peer keeps put on huge pages.
 
 use crate::Shell;
 
@@ -7,6 +8,10 @@ const WORTH_BYTES: usize = 16 << 20;
 
 /// So many small documents can leave their traces without the total ever having been large.
 const WORTH_EVICTIONS: u64 = 500;
+
+/// Huge pages are for a lane with so much in its documents, and so many changes since the last review.
+const LARGE_BYTES: usize = 32 << 20;
+const BUSY_CHANGES: u64 = 1_000;
 
 /// Has each block of 16 MiB or more go back to the system when it is freed. By itself the allocator comes to keep those of up
 /// to 32 MiB in its heaps, where the passing copies of long texts leave holes as large as the documents' whole budget.
@@ -29,20 +34,32 @@ pub struct Trimmer {
     /// The count of evictions at the last trim, and at the last review.
     trimmed_at: u64,
     reviewed_at: u64,
+    /// The count of changes at the last review.
+    changes: u64,
 }
 
 impl Trimmer {
     /// A peer whose documents merely come and go reuses their memory, so only a fall by half counts, or a lull.
     pub fn review(&mut self, shell: &Shell) {
-        let (bytes, evictions) = shell.peek(|node| (node.memory_bytes(), node.counters().evictions));
+        let (bytes, counters) = shell.peek(|node| (node.memory_bytes(), node.counters()));
+        let (evictions, changes) = (counters.evictions, counters.changes_written + counters.changes_received);
+        let is_busy = changes - std::mem::replace(&mut self.changes, changes) >= BUSY_CHANGES;
         let lull = std::mem::replace(&mut self.reviewed_at, evictions) == evictions;
         self.peak_bytes = self.peak_bytes.max(bytes);
         if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) || (lull && evictions - self.trimmed_at >= WORTH_EVICTIONS)
         {
             (self.peak_bytes, self.trimmed_at) = (bytes, evictions);
             tokio::task::spawn_blocking(trim);
+        } else if is_busy && bytes >= LARGE_BYTES {
+            enlarge_pages();
         }
     }
+}
+
+/// Not on a slow worker, since whoever asks the system for memory meanwhile may have to wait for it.
+fn enlarge_pages() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    drop(crate::workers::run(retract_service::Share::Equal, Box::new(crate::pages::enlarge)));
 }
 
 fn trim() {
