@@ -1,8 +1,6 @@
 """After `add_clause`, "Sections 2, 3 and 4" reads "Sections 3, 3 and 4", because 3 has a namesake. The warning says that "Sections 2, 3"
 was left as it is, and those words are no longer in the text. scoda-v2.docx gets "Sections 5, 5 and 6" so. The control has no namesake."""
 
-# open: clause-half-renumbered-citation-is-said-to-be-left
-
 import re
 import sys
 

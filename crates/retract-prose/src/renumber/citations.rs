@@ -305,8 +305,9 @@ pub fn follow(spelt: &Spelt, then: &Entries, now: &Entries, numbers: &[Number]) 
         }
         // Whether the number of the clause is a reference, and whether all of the last citation was.
         let (mut is_live, mut was_all_live) = (is_of_live, false);
-        for (citation, Verdict { changes: mut own, is_gone, .. }) in chain.into_iter().zip(verdicts) {
-            let Citation { start, end, ref parts, ends_range, .. } = citation;
+        let mut outcomes = Vec::new();
+        for (citation, mut verdict) in chain.into_iter().zip(verdicts) {
+            let (Citation { parts, ends_range, .. }, own) = (&citation, &mut verdict.changes);
             is_live = is_live && parts[0].is_empty() || parts.iter().any(|it| spelt.is_live(it));
             let is_all_live = parts.iter().all(|it| it.is_empty() || spelt.is_live(it) && !spelt.has_typed_end(it));
             if (std::mem::replace(&mut was_all_live, is_all_live) || !ends_range) && is_all_live {
@@ -315,14 +316,34 @@ pub fn follow(spelt: &Spelt, then: &Entries, now: &Entries, numbers: &[Number]) 
             // A reference may have followed an earlier edit of the request, so an item behind it is only warned of.
             own.iter_mut().for_each(|own| own.retain(|(part, _)| !spelt.is_live(part) || spelt.has_typed_end(part)));
             own.take_if(|own| is_live && !own.is_empty());
-            let words = || String::from_iter(&text[start.max(end.saturating_sub(LONGEST_TITLE))..end]);
-            match own {
-                Some(own) => {
-                    changes.extend(own.into_iter().map(|(it, new)| (spelt.own(it.start)..spelt.own(it.end), new)))
-                }
-                None => doubts.push(Doubt { at: spelt.own(start), words: words(), is_gone }),
-            }
+            outcomes.push((citation, verdict));
+        }
+        for list in outcomes.chunk_by(|a, b| a.0.start == b.0.start) {
+            let (own, left) = settle(spelt, list);
+            changes.extend(own.into_iter().map(|(it, new)| (spelt.own(it.start)..spelt.own(it.end), new)));
+            doubts.extend(left);
         }
     }
+    (changes, doubts)
+}
+
+/// What becomes of the numbers behind one word, as in `Sections 2, 3 and 4`.
+fn settle(spelt: &Spelt, list: &[(Citation, Verdict)]) -> (Changes, Vec<Doubt>) {
+    let doubt = |Range { start, end }: Range<usize>, is_gone| {
+        let words = String::from_iter(&spelt.chars[start.max(end.saturating_sub(LONGEST_TITLE))..end]);
+        Doubt { at: spelt.own(start), words, is_gone }
+    };
+    let changes = Vec::from_iter(list.iter().flat_map(|(_, it)| it.changes.iter().flatten().cloned()));
+    let left = list.iter().filter(|(_, it)| it.changes.is_none());
+    // With old and new numbers side by side, nobody could tell any more which clauses it meant.
+    if !changes.is_empty() && left.clone().any(|(own, it)| !it.is_gone && !own.is_in_doubt) {
+        return (Vec::new(), vec![doubt(list[0].0.start..list[list.len() - 1].0.end, false)]);
+    }
+    // What is said to be left takes in no number that has changed.
+    let doubts = Vec::from_iter(left.map(|(own, verdict)| {
+        let number = if own.is_item() { own.parts.get(1).map(|item| item.start - 1) } else { Some(own.parts[0].start) };
+        let start = number.filter(|_| changes.iter().any(|(part, _)| part.start < own.end));
+        doubt(start.unwrap_or(own.start)..own.end, verdict.is_gone)
+    }));
     (changes, doubts)
 }
