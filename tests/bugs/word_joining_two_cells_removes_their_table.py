@@ -1,8 +1,6 @@
 """A quote joins the two cells of a Word table's only row. Release 0.6.0 refused that with `read_only`, as word.md says. Now it is
 saved with no warning, and the table is gone from the export. The control changes a word in one cell."""
 
-# open: word-joining-two-cells-removes-their-table
-
 import sys
 
 from _peers import verdict

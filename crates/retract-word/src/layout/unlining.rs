@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rows::{NoSuchRow, partners};
 use crate::map::FrameIx;
@@ -264,8 +264,32 @@ impl<'a> Reader<'a> {
             }
             rows.push((self.rows[first].start, lines));
         }
+        if let Some(line) = self.joining(&steps) {
+            return Err(NoSuchRow::new(&vec![self.new[line]]));
+        }
         let tables = (0..self.old.len()).filter(|&it| self.is_in_table(it) && self.tables[it].start == it);
         tables.map(|first| self.table(first, &written.remove(&first).unwrap_or_default(), &steps)).collect()
+    }
+
+    /// A line outside the tables that only joins a line of a lost row to others. Its writer meant no row to go.
+    fn joining(&self, steps: &[Step]) -> Option<usize> {
+        let letters = |line: &str| line.replace(|c: char| !c.is_alphanumeric(), "").to_lowercase();
+        let staying = FxHashSet::from_iter(steps.iter().filter_map(|it| self.in_row(it)).map(|it| self.rows[it].start));
+        let mut joined = FxHashSet::default();
+        for line in (0..self.old.len()).filter(|&it| self.is_in_table(it) && !staying.contains(&self.rows[it].start)) {
+            let row = Some(self.rows[line].clone()).filter(|row| row.start == line);
+            for lines in [line.saturating_sub(1)..line + 1, line..self.old.len().min(line + 2)].into_iter().chain(row) {
+                let parts = |side: usize| self.old[lines.clone()].iter().map(move |it| letters(&it.spellings[side]));
+                if self.cells[lines.start] != self.cells[lines.end - 1]
+                    && parts(1).filter(|it| !it.is_empty()).count() > 1
+                {
+                    joined.extend([0, 1].map(|side| String::from_iter(parts(side))));
+                }
+            }
+        }
+        let is_new = |new: usize| steps[new].role != Role::Old || !self.is_same(steps[new].next - 1, new);
+        (0..steps.len())
+            .find(|&new| self.in_row(&steps[new]).is_none() && is_new(new) && joined.contains(&letters(self.new[new])))
     }
 
     /// Whether a row has gained as many lines as a row has, or has gained or lost any among the reworded lines of several cells.
