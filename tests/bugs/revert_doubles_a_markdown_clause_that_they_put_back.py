@@ -1,8 +1,6 @@
 """An agent deletes a clause, the other side rejects that, and we take the agent back. In a Markdown document the clause then
 stands twice, marked. The original should stay away where someone has typed it back, as it does in the control, a Word document."""
 
-# open: revert-doubles-a-markdown-clause-that-they-put-back
-
 import sys
 
 from _peers import ok, token, verdict

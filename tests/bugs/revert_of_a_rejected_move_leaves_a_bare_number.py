@@ -1,8 +1,6 @@
 """An agent moves a clause and renumbers, the other side rejects that, and we take the agent back. A Markdown document then has a
 paragraph that reads only "2". The control is a Word document."""
 
-# open: revert-of-a-rejected-move-leaves-a-bare-number
-
 import sys
 
 from _peers import ok, token, verdict

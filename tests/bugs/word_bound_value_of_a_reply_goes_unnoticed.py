@@ -1,8 +1,6 @@
 """A content control is bound to a part of custom XML, from which Word fills it on opening. Their file has 900 there and still 500 in
 the body. We read 500, and neither a first import nor a reply says anything. In the control both say 900."""
 
-# open: word-bound-value-of-a-reply-goes-unnoticed
-
 import sys
 
 from _peers import verdict

@@ -1,8 +1,6 @@
 """A text that a program took from Word has U+000B for a line break, U+001E for a non-breaking hyphen and U+000C for a page break.
 Inside a line each goes to the other side as U+FFFD, with no warning. The control has line ends and a hyphen."""
 
-# open: word-control-signs-of-a-text-go-out-as-broken-signs
-
 import base64
 import sys
 

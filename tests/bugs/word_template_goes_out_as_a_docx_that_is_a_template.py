@@ -1,8 +1,6 @@
 """A precedent that is a Word template (.dotx) is imported. Its export is named .docx but keeps the template's content type,
 which Word is reported to refuse as damaged. The control is a .docx."""
 
-# open: word-template-goes-out-as-a-docx-that-is-a-template
-
 import base64
 import itertools
 import re

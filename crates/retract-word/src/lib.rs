@@ -48,8 +48,10 @@ pub use error::Error;
 pub use layout::{Cell, Format, Guard, Layout, NoSuchRow, Object, Paragraph, ReadOnly, Unviewed, View};
 pub use map::{Align, Map, ObjectKind, Part};
 pub use package::{LARGEST_FILE, is_word};
-pub use pour::{compare_text, doubtful_lists, export_text, line_misread_earlier, text_warnings};
-pub use read::{Author, Comment, Opened, Piece, Thread, Track, open, to_store};
+pub use pour::{
+    changed_text, compare_text, doubtful_lists, export_text, line_misread_earlier, rejections, text_warnings,
+};
+pub use read::{Author, BoundValue, Comment, Opened, Piece, Thread, Track, open, to_store};
 pub use reply::{Change, NotApplied, Reply, Unapplied, compare};
 pub use state::{Dialect, LINE_BREAK, OBJECT, Source, State};
 pub use warning::{Warning, WarningKind};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use retract_api::{Code, NamedVersion};
 use retract_text::{Document, RunId, Version};
-use retract_word::{Dialect, Reply as Differences, State};
+use retract_word::{BoundValue, Dialect, NotApplied, ObjectKind, Reply as Differences, State, Unapplied};
 
 use super::exports::{DIALECT, kept_highlights};
 use super::imports::{RECORD, Record, Returned, element};
@@ -122,7 +122,7 @@ impl Returned {
         Err(Failure::new(Code::UnknownBase, message))
     }
 
-    fn read_against(&self, copy: &mut Document, base: Version) -> Result<Reading> {
+    pub(super) fn read_against(&self, copy: &mut Document, base: Version) -> Result<Reading> {
         let stored = Stored::of(copy);
         let map = Stored::reread(copy)?.map(|first| first.map).unwrap_or_default();
         reserve_tracing(copy, &base)?;
@@ -146,10 +146,16 @@ impl Returned {
             Some(_) => self.bulk.to_compare(&map, &state),
             None => self.bulk.to_compare_text(&state),
         })?;
-        let found = match copy.attachment() {
+        let mut found = match copy.attachment() {
             Some(_) => retract_word::compare(&map, &state, &self.opened),
             None => retract_word::compare_text(&state, &self.opened)?,
         };
+        found.not_applied.extend(self.opened.bound_values.iter().map(|BoundValue { in_text, in_word }| NotApplied {
+            kind: Unapplied::Object(ObjectKind::Other),
+            text: in_word.clone(),
+            at: state.text().find(in_text).map_or(0, |byte| state.text()[..byte].chars().count() as u32),
+        }));
+        found.not_applied.sort_by_key(|entry| entry.at);
         Ok(Reading { base, state, found, earlier: Vec::new(), repeats: None })
     }
 
@@ -186,7 +192,7 @@ impl Returned {
         let (mut later, mut met) = (version.clone(), Vec::new());
         for Earlier { run, record, is_theirs, is_direct } in since.into_iter().rev().take(MOST_COMPARED) {
             let reading = self.read_against(copy, merged(copy, version, &record.version.parse()?)?)?;
-            let is_listed = |it: &retract_word::NotApplied| record.lists(element(it.kind), &it.text);
+            let is_listed = |it: &NotApplied| record.lists(element(it.kind), &it.text);
             let (is_same, text) = (reading.found.changes.is_empty(), reading.state.text());
             if (is_direct && is_theirs && is_same && reading.found.not_applied.iter().all(is_listed))
                 && !has_new_comments(copy, &self.opened.threads)

@@ -126,7 +126,7 @@ impl Incoming {
                 .map(|by| (hand(by), vec![(piece.atoms.len() as u32, Source::Own(piece.atoms.start))])),
             deleted: piece.track.deleted.map(hand),
         });
-        let (_, version) = scribe.runs(&import.id.into(), &Vec::from_iter(stretches))?;
+        let (_, version) = scribe.runs(&import.id.into(), &Vec::from_iter(stretches), None)?;
         Ok((scribe, version))
     }
 }

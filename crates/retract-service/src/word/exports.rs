@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::Outside;
 use super::outside::NOBODY;
-use super::parties::{Senders, has_had, is_a_partys};
+use super::parties::{Senders, has_had, is_a_partys, sole_holder};
 use super::source::{Stored, reserve_tracing};
 use crate::attributes::to_value;
 use crate::extract::{Body, Reply};
@@ -25,7 +25,7 @@ use crate::versions::{self, Named, SENT};
 use crate::views::{self, Text};
 use crate::{comments, rights};
 
-const SINCE: &str = "sent/since";
+pub(super) const SINCE: &str = "sent/since";
 /// How Markdown was read for a file, and from 3 on that its filled placeholders have no highlight. Release e710879b wrote none, and 492499d6 wrote 2.
 pub(super) const DIALECT: &str = "sent/dialect";
 /// Of one kind. More would not be read.
@@ -191,7 +191,9 @@ impl Job {
         self.since.iter().chain([&self.at]).try_for_each(|version| reserve_tracing(document, version))?;
         let (now, base) = match &self.since {
             Some(since) => {
-                let told = Vec::from_iter(stored.runs().into_iter().filter(|&run| senders.is_from(run, to.as_deref())));
+                let party = if to.is_some() { to.clone() } else { sole_holder(document, since)? };
+                let is_theirs = |&run: &RunId| party.as_ref().is_some_and(|party| senders.is_from(run, party));
+                let told = Vec::from_iter(stored.runs().into_iter().filter(is_theirs));
                 document.traced_pair([since, &self.at], &stored.runs(), &told).map(|[base, now]| (now, Some(base)))?
             }
             None => (document.traced(Some(&self.at), &stored.runs())?, None),

@@ -219,18 +219,28 @@ impl Returned {
     fn write(
         &self,
         copy: &mut Document,
-        Reading { base, state, mut found, earlier, .. }: Reading,
+        mut reading: Reading,
         signature: Signature,
         key: Option<Key>,
     ) -> Result<(Record, Vec<Change>)> {
         let size_before = copy.size().chars as usize;
-        check_wide_rows(found.changes.iter().map(|change| &change.insert[..]))?;
-        let (is_ours, is_edited_since) = (self.our_authors(copy), copy.text() != state.text());
-        for change in found.changes.iter_mut().filter(|it| it.by.is_some_and(|by| is_ours[by as usize])) {
-            (change.by, change.struck) = Default::default();
-        }
+        check_wide_rows(reading.found.changes.iter().map(|change| &change.insert[..]))?;
+        let (is_ours, is_edited_since) = (self.our_authors(copy), copy.text() != reading.state.text());
+        let silence_ours = |found: &mut Differences| {
+            for change in found.changes.iter_mut().filter(|it| it.by.is_some_and(|by| is_ours[by as usize])) {
+                (change.by, change.struck) = Default::default();
+            }
+        };
+        silence_ours(&mut reading.found);
         let mut scribe = Scribe { document: copy, signature, changes: Vec::new() };
-        let (runs, version) = scribe.runs(&base, &self.stretches(state.text(), &found))?;
+        let rejected = self.put_back(&mut scribe, &reading)?;
+        let Reading { base, mut state, mut found, earlier, .. } = reading;
+        if let Some(rejected) = &rejected {
+            Reading { state, found, .. } = self.read_against(scribe.document, rejected.version.clone())?;
+            silence_ours(&mut found);
+        }
+        let (start, untracked) = rejected.as_ref().map_or((&base, None), |it| (&it.version, Some(it.run)));
+        let (runs, version) = scribe.runs(start, &self.stretches(state.text(), &found), untracked)?;
         check_size(size_before, scribe.document.size().chars as usize)?;
         let agreed = if is_edited_since && !runs.is_empty() { scribe.agree(&base, &runs)? } else { Vec::new() };
         for &run in &runs {
@@ -254,7 +264,8 @@ impl Returned {
                     format!("Not applied from the file of {} ({}): “{words:.5000}”", self.from, element(*kind).noun());
                 scribe.thread(text, &place, Note { text: said, not_applied: true, ..Note::default() })?;
             }
-            not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at: *at });
+            let at = rejected.as_ref().map_or(*at, |it| it.sent_offset(*at));
+            not_applied.push(NotApplied { kind: element(*kind), text: words.clone(), at });
         }
         let mut warnings = self.mark_crossings(&mut scribe, &runs, &version)?;
         warnings.extend(agreed.into_iter().take(limits::FILE_COMMENTS).map(|Agreed { words, run, is_joined }| {

@@ -23,6 +23,7 @@ pub mod imports;
 mod outside;
 mod parties;
 mod reading;
+mod rejections;
 mod remarks;
 pub mod sender;
 mod source;

@@ -44,6 +44,10 @@ impl Outside {
     pub(super) fn claimed(Author { name, time_ms }: &Author) -> Self {
         Self { name: name.clone(), time_ms: *time_ms, untracked: false }
     }
+
+    pub(super) fn untracked(sender: &str) -> Self {
+        Self { name: sender.to_owned(), time_ms: None, untracked: true }
+    }
 }
 
 /// The kind of author that the API shows for a run, and its outside name.
@@ -134,13 +138,25 @@ impl Scribe<'_> {
         Ok(self.keep(written))
     }
 
-    /// Writes a run for each name on `base`, and gives those and the version with them.
-    pub fn runs(&mut self, base: &Version, stretches: &[Stretch]) -> Result<(Vec<RunId>, Version)> {
+    pub fn open(&mut self, outside: &Outside, sources: &Sources) -> Result<RunId> {
+        let signature = self.sign(if outside.untracked { "Untracked changes" } else { "Tracked changes" }.to_owned());
+        let attributes = [(OUTSIDE, &to_value(outside)[..]), (SOURCES, &to_value(sources))];
+        let opened = self.document.open_run_with(&signature, &attributes)?;
+        Ok(self.keep(opened))
+    }
+
+    /// Writes a run for each name on `base`, and gives those and the version with them. The `untracked` one may have begun.
+    pub fn runs(
+        &mut self,
+        base: &Version,
+        stretches: &[Stretch],
+        untracked: Option<RunId>,
+    ) -> Result<(Vec<RunId>, Version)> {
         let (mut hands, mut by_name) = (Vec::<(Outside, Sources)>::new(), FxHashMap::default());
         let mut index = |hand: Hand, sources: &[(u32, Source)]| {
             let own = match hand {
                 Hand::Tracked(author) => Outside::claimed(author),
-                Hand::Untracked(from) => Outside { name: from.to_owned(), time_ms: None, untracked: true },
+                Hand::Untracked(from) => Outside::untracked(from),
             };
             let (index, time_ms) =
                 (*by_name.entry((name_key(&own.name).into_owned(), own.untracked)).or_insert(hands.len()), own.time_ms);
@@ -159,12 +175,7 @@ impl Scribe<'_> {
         check_count("changes", stretches.iter().map(edits).sum(), limits::EDITS_PER_REQUEST)?;
         let mut runs = Vec::new();
         for (outside, sources) in hands {
-            let signature =
-                self.sign(if outside.untracked { "Untracked changes" } else { "Tracked changes" }.to_owned());
-            let opened = self
-                .document
-                .open_run_with(&signature, &[(OUTSIDE, &to_value(&outside)), (SOURCES, &to_value(&sources))])?;
-            runs.push(self.keep(opened));
+            runs.push(untracked.filter(|_| outside.untracked).map_or_else(|| self.open(&outside, &sources), Ok)?);
         }
         let marked = stretches.iter().zip(indices).map(|(stretch, indices)| {
             let [inserted, deleted] = indices.map(|index| index.map(|index| runs[index]));
@@ -172,6 +183,7 @@ impl Scribe<'_> {
         });
         let (changes, version) = self.document.write_marked(base, &Vec::from_iter(marked))?;
         self.changes.extend(changes);
+        runs.splice(..0, untracked.filter(|run| !runs.contains(run)));
         Ok((runs, version))
     }
 

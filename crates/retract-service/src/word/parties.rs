@@ -39,10 +39,10 @@ impl Senders {
         self.first.as_ref().is_some_and(|first| versions::is_same_party(first, party))
     }
 
-    /// Whether an outside run came from this party, or else from any.
-    pub fn is_from(&self, run: RunId, party: Option<&str>) -> bool {
+    /// Whether an outside run came from this party.
+    pub fn is_from(&self, run: RunId, party: &str) -> bool {
         let sender = self.of_returns.get(&run).unwrap_or(&self.first);
-        sender.as_ref().is_some_and(|sender| party.is_none_or(|it| versions::is_same_party(sender, it)))
+        sender.as_ref().is_some_and(|sender| versions::is_same_party(sender, party))
     }
 
     /// Whether an outside run came from another party than this.
@@ -73,6 +73,21 @@ pub fn has_had(document: &mut Document, party: Option<&str>, version: &Version) 
         }
     }
     Ok(false)
+}
+
+/// The one party that has had a version, and so the only one for which a redline against that can be meant.
+pub fn sole_holder(document: &mut Document, version: &Version) -> Result<Option<String>> {
+    let writes = [SENT, RECEIVED].into_iter().flat_map(|name| document.writes_of(name));
+    let named =
+        Vec::from_iter(writes.filter_map(|write| versions::party_of(&write)).chain(Senders::of(document).first));
+    let (mut parties, mut holders) = (Vec::<String>::new(), Vec::new());
+    for party in named {
+        if !parties.iter().any(|known| versions::is_same_party(known, &party)) {
+            holders.extend(has_had(document, Some(&party), version)?.then(|| party.clone()));
+            parties.push(party);
+        }
+    }
+    Ok(holders.pop().filter(|_| holders.is_empty()))
 }
 
 /// For each of a file's authors, whether no run here has their name, or as an outside one their minute too.

@@ -9,7 +9,7 @@ use super::inline::CODE;
 use super::{literal, tags};
 use crate::layout::MOST_COLUMNS;
 use crate::map::BOLD;
-use crate::{Dialect, OBJECT, xml};
+use crate::{Change, Dialect, LINE_BREAK, OBJECT, xml};
 
 const FENCES: [&str; 2] = ["```", "~~~"];
 
@@ -25,7 +25,12 @@ pub struct Glyph {
 impl Glyph {
     pub fn new(ch: char, bytes: Range<usize>, format: u8, link: Option<usize>) -> Self {
         let ch = match ch {
-            '\n' | '\r' => ' ',
+            // These stand for its breaks and hyphens in a text that was taken from Word.
+            '\u{b}' | '\u{c}' | '\u{e}' => LINE_BREAK,
+            '\u{1e}' => '\u{2011}',
+            '\u{1f}' => '\u{ad}',
+            // Those before its end of a cell stand for objects.
+            '\u{7}'..' ' if ch != '\t' => ' ',
             _ if ch == OBJECT || !xml::can_hold(ch) => char::REPLACEMENT_CHARACTER,
             _ => ch,
         };
@@ -112,6 +117,14 @@ impl<'a> Poured<'a> {
 
     pub fn is_plain(&self) -> bool {
         self.dialect == Dialect::Plain
+    }
+
+    /// Whether a change only gives the glyphs as release f89a2b2c sent them, with U+FFFD for each control character.
+    pub fn was_sent_as(&self, change: &Change) -> bool {
+        let glyphs = self.glyphs.iter().skip(change.at as usize).take(change.delete as usize);
+        let is_control = |it: &Glyph| it.ch != '\n' && self.text[it.bytes.clone()].starts_with(|c| !xml::can_hold(c));
+        let sent = glyphs.map(|it| if is_control(it) { char::REPLACEMENT_CHARACTER } else { it.ch });
+        change.by.is_none() && change.insert.contains(char::REPLACEMENT_CHARACTER) && sent.eq(change.insert.chars())
     }
 
     pub fn dialect_at(&self, byte: usize) -> Dialect {

@@ -6,6 +6,7 @@ mod inline;
 mod literal;
 mod mending;
 mod package;
+mod rejections;
 mod tags;
 
 use std::hash::BuildHasher;
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 pub(crate) use blocks::Poured;
 use blocks::Shape;
+pub use rejections::{changed_text, rejections};
 
 use crate::map::FrameKind;
 use crate::warning::quoted;
@@ -220,6 +222,7 @@ fn compare_poured(base: &State, returned: &Opened) -> Result<Reply, Error> {
     pour(&[base], |_, map, versions| {
         let (version, state) = &versions[0];
         let mut reply = crate::compare(map, state, returned);
+        reply.changes.retain(|change| !version.poured.was_sent_as(change));
         let missed;
         (reply.changes, missed) = version.poured.changes(base, &reply.changes, |byte| version.chars_before(byte));
         reply.not_applied.extend(missed);

@@ -1,5 +1,6 @@
 //! Reads a file into its text, its map, its tracked changes and its comments.
 
+mod bindings;
 mod blocks;
 pub(crate) mod boxes;
 mod comments;
@@ -21,6 +22,8 @@ use std::ops::Range;
 use roxmltree::{Document, Node};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use bindings::Bindings;
+pub use bindings::BoundValue;
 use blocks::Reader;
 pub use comments::{Comment, Thread};
 pub(crate) use cuts::{PRIVATE_PROPERTIES, private_bytes};
@@ -68,6 +71,7 @@ pub struct Opened {
     pub authors: Vec<Author>,
     pub threads: Vec<Thread>,
     pub warnings: Vec<Warning>,
+    pub bound_values: Vec<BoundValue>,
     pub stamp: Option<String>,
 }
 
@@ -100,6 +104,7 @@ struct Parts<'a> {
     /// The checksums of pictures without their metadata. `None` for those that cannot lose that.
     pictures: FxHashMap<usize, Option<u32>>,
     has_even_pages: bool,
+    bindings: Bindings,
 }
 
 impl Parts<'_> {
@@ -198,6 +203,7 @@ impl Parts<'_> {
         reader.properties.story(reader.map.stories.len() as u32, root, &targets, self.has_even_pages);
         reader.carried = links.iter().filter_map(|link| Some((link.id.clone(), self.carried(link)?))).collect();
         reader.addresses = links.into_iter().filter(|link| link.is_external).map(|it| (it.id, it.target)).collect();
+        self.bindings.note(content);
         reader.story(name, part, content, is_printed);
         if reader.chars.len() > MOST_ATOMS { Err(Error::TooLarge("10 million characters")) } else { Ok(()) }
     }
@@ -316,6 +322,7 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
         diagrams: FxHashMap::default(),
         pictures: FxHashMap::default(),
         has_even_pages: false,
+        bindings: Bindings::default(),
     };
     parts.package.check()?;
     for index in (0..parts.package.names.len()).filter(|_| edition == Edition::Latest) {
@@ -367,10 +374,19 @@ fn open_as(file: &[u8], edition: Edition) -> Result<Opened, Error> {
     map.more.shifts = map.details.shifts().collect();
     map.more.highlights = properties.highlights;
     layout::note_placeholders(&mut map, &pieces);
-    let mut opened = Opened { map, pieces, authors: revisions.authors, threads, warnings: Vec::new(), stamp };
+    let (authors, bound_values) =
+        (revisions.authors, parts.bindings.differing(&parts.package, top.iter().chain(&links)));
+    let mut opened = Opened { map, pieces, authors, threads, warnings: Vec::new(), bound_values, stamp };
     let (accepted, original) = (opened.accepted(), (!opened.authors.is_empty()).then(|| opened.original()));
     layout::note_first_values(&mut opened.map, &accepted, original.as_ref());
     opened.warnings = crate::Layout::new(&opened.map, &accepted).warnings();
+    opened.warnings.extend(opened.bound_values.iter().map(|BoundValue { in_text, in_word }| Warning {
+        kind: WarningKind::UnreadContent,
+        message: format!(
+            "Word shows “{in_word}” where the text has “{in_text}”, since it fills that control from data in the file."
+        ),
+        at: accepted.text().find(in_text).map(|byte| accepted.text()[..byte].chars().count() as u32),
+    }));
     if changes > 0 {
         let message = format!("Tracked changes of format, or inside fields and text boxes, were accepted: {changes}.");
         opened.warnings.push(Warning { kind: WarningKind::AcceptedChanges, message, at: None });

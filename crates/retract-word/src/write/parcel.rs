@@ -263,8 +263,13 @@ impl<'a> Parcel<'a> {
             format!("Override PartName=\"/{}\" ContentType=\"{kind}\"", escaped(name))
         };
         let types = self.package.text(CONTENT_TYPES)?.ok_or(Error::NotWord)?;
-        if let Some(types) = amended(CONTENT_TYPES, &types, is_gone, self.added.iter().map(declare))? {
-            self.set(CONTENT_TYPES, types, "");
+        let mut new = amended(CONTENT_TYPES, &types, is_gone, self.added.iter().map(declare))?.unwrap_or(types.clone());
+        // Word refuses a .docx that says that it is a template.
+        if let Some(at) = new.to_ascii_lowercase().find(".template.main+xml") {
+            new.replace_range(at..at + ".template".len(), ".document");
+        }
+        if new != types {
+            self.set(CONTENT_TYPES, new, "");
         }
         let is_list =
             |name: &&String| name.to_ascii_lowercase().ends_with(".rels") || name.eq_ignore_ascii_case(CONTENT_TYPES);

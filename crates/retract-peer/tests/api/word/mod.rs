@@ -8,6 +8,7 @@ mod lists;
 mod names;
 mod parties;
 mod refusals;
+mod rejections;
 mod replies;
 mod rewriting;
 mod sending;

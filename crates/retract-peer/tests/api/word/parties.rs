@@ -106,3 +106,15 @@ fn additions_that_overlap_are_joined_and_others_that_share_words_are_marked() {
         }
     }
 }
+
+#[test]
+fn a_redline_for_nobody_has_crossed_out_words_only_of_the_party_whose_version_it_is_against() {
+    let cluster = Cluster::start(3);
+    let theirs = File::new(&p(&[run("Pay in 30 days"), ins("Kim", &del("Lou", " or never")), run(".")].concat()));
+    let (ada, _) = Desk::open(&cluster, &theirs, Some("Acme"));
+    let first = ada.client.version(&ada.doc);
+    let has_them = |to: Option<&str>| ada.export(json!({"since": first, "to": to})).text(MAIN).contains("never");
+    assert!(has_them(None));
+    ada.export(json!({"to": "Bank"}));
+    assert_eq!([None, Some("Bank"), Some("Acme")].map(has_them), [false, false, true]);
+}
