@@ -10,14 +10,14 @@ With all peers silent, a command waited 26 s.
 **Fix.**
 - Both clients measure the round trip, as TypeScript does, and every limit grows by four of them, up to 7.5 s. A health call during an upload also gets the upload's time, up to as much again.
 - If a call's first peer is silent and no other has been heard, the client asks them all, one more each 100 ms. The first answer measures the line. If none comes in time, the call ends.
-- Python asks a peer that it has not heard lately before any write, so it sends no upload that it would abandon.
+- Python asks a peer that it has not heard lately before any write, so it sends no upload that it would abandon. TypeScript did finish, but sent an upload three or four times, and now does both for a large one.
 
 | | Before | After |
 | --- | --: | --: |
 | A command, with three silent peers | 26 s | 5.9 s |
 | Python's upload of 550 kB | 1.8 MB sent, and failed | 571 kB, in 15 s |
 
-**Tests.** `clients_far_client_stays_with_a_cut_off_peer.py`, `clients_python_never_finishes_an_upload_on_a_slow_line.py` and `clients_command_waits_26_seconds_for_silent_peers.py`.
+**Tests.** "a large upload crosses a long line once", `clients_far_client_stays_with_a_cut_off_peer.py`, `clients_python_never_finishes_an_upload_on_a_slow_line.py` and `clients_command_waits_26_seconds_for_silent_peers.py`.
 
 **Cost.** A peer that falls silent during an upload of 250 kB or more is noticed 7.5 s later. Over TLS a command gives silent peers 8 s, since a first answer takes three round trips.
 

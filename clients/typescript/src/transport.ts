@@ -22,6 +22,8 @@ const USUAL_WAIT_MS = 5000;
 const OVERDUE_MS = 2000;
 /** An upload shows no progress, so it gets the time that 600 kbit/s would need for the widest characters. */
 const UPLOAD_UNITS_PER_MS = 25;
+/** A health call queues behind a large upload, and gets up to this much more time for that. */
+const MOST_QUEUED_MS = 7500;
 /** So many of the caller's own keys are remembered, in case it sends one again. */
 const MOST_KEYS = 10_000;
 /** A gateway refuses with these statuses too, but a peer has only one code for each. It checks these before a key. */
@@ -322,9 +324,11 @@ export class Transport {
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
       const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
-      // Silence would leave the write in doubt, and a peer that is cut off could then not take it.
+      // Silence would leave the write in doubt, and a peer that is cut off could then not take it. An upload
+      // would be sent in vain.
       const isFresh = url === this.#last.url && began < this.#last.at + FRESH_MS;
-      const isAtStake = route.startsWith("/v1/docs/") && peers > 1 && !(tries.inDoubt || tries.cutOff.length);
+      const isAtStake =
+        (route.startsWith("/v1/docs/") || queuedMs(body) > 0) && peers > 1 && !(tries.inDoubt || tries.cutOff.length);
       // A browser cannot tell a refused connection from a lost reply, which would put a write in doubt that no peer took.
       const probed =
         (lacking || (isAtStake && !isFresh)) && body !== undefined
@@ -430,7 +434,7 @@ export class Transport {
       () => {
         const before = parts;
         const failed = () => parts === before && giveUp();
-        const allowed = Math.max(limit, ROUND_TRIPS * this.#line.roundTripMs);
+        const allowed = Math.max(limit, ROUND_TRIPS * this.#line.roundTripMs) + queuedMs(body);
         const isHurried = body !== undefined && allowed < PULSE_MS;
         const wait = setTimeout(failed, isHurried ? PULSE_MS : allowed);
         const hurry = () =>
@@ -497,6 +501,12 @@ export class Transport {
     this.#urls = [...new Set(urls)];
     if (this.#urls.some((url, at) => url !== before[at])) this.#options.onPeers?.(this.#urls);
   }
+}
+
+/** How long a request may hold a health call up on a thin line. Zero for one that is gone before the first is made. */
+function queuedMs(body = ""): number {
+  const uploadMs = body.length / UPLOAD_UNITS_PER_MS;
+  return uploadMs > PULSE_MS ? Math.min(uploadMs, MOST_QUEUED_MS) : 0;
 }
 
 function outcome(probe: Promise<unknown>, withinMs: number): Promise<"answered" | "failed" | "late"> {

@@ -142,6 +142,17 @@ test("on a long line a call outlasts its patience, and the next is sent once", {
   expect(asked.filter((url) => url === "/v1/next")).toHaveLength(1);
 });
 
+test("a large upload crosses a long line once", async () => {
+  let uploads = 0;
+  const far: RequestListener = (request, response) => {
+    if (request.method === "POST") uploads++;
+    void text(request).then(() => setTimeout(() => response.end(table.replies["saved"]!.body), 2000));
+  };
+  const transport = new Transport([await listen(far), await listen(far), await listen(far)], "token", {});
+  await transport.write(["docs"], { text: "Pay. ".repeat(100_000) });
+  expect(uploads).toBe(1);
+});
+
 test("a reply that is still arriving outranks a failed health call", async () => {
   let probed = () => {};
   const slow = await listen((request, response) => {
@@ -195,16 +206,20 @@ test("many writes side by side keep a handle's URLs short, and its next call sti
   const [holds, afters] = [new Map<string, string[]>(), [] as string[][]];
   const url = await listen((request, response) => {
     const after = new URL(request.url!, url).searchParams.get("after")?.split(",") ?? [];
-    const version = `v${afters.push(after)}`;
-    holds.set(version, after);
-    response.writeHead(200, { "retract-after": version }).end(table.replies["saved"]!.body);
+    if (request.method === "GET") return void response.end();
+    afters.push(after);
+    void text(request).then((body) => {
+      const { title: version } = JSON.parse(body) as { title: string };
+      holds.set(version, after);
+      response.writeHead(200, { "retract-after": version }).end(table.replies["saved"]!.body);
+    }, String);
   });
   const doc = new Client(url, "token").document("d");
-  await Promise.all(Array.from({ length: 600 }, () => doc.rename("Terms")));
+  await Promise.all(Array.from({ length: 600 }, (_, n) => doc.rename(`v${n}`)));
   await doc.rename("Last");
-  const held = new Set(afters.at(-1));
+  const held = new Set(holds.get("Last"));
   for (const version of held) holds.get(version)!.forEach((earlier) => held.add(earlier));
-  expect(held.size).toBe(afters.length - 1);
+  expect(held.size).toBe(600);
   expect(Math.max(...afters.map(({ length }) => length))).toBeLessThanOrEqual(256);
 });
 
