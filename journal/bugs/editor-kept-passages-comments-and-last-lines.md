@@ -12,7 +12,7 @@ Found by a tester of the editor.
 | "Accept 260" accepted 160 changes that were not listed. | It takes only those that are. | `details`: "Accept takes only…" |
 | Send listed a comment that its warning left out. | The warning now names the comment in `run`, and the list goes by it. | `details`: "Send does not list…" |
 | A reply's struck words were listed as a bare "format". | The entry ends in `<struck through>` or `<no longer struck through>`. A new kind would have broken earlier Rust clients. | `retract-word/tests/files/replies.rs` |
-| A comment on a few words that were cut and pasted said that they were gone, and not which they were. | So short a paste is no move. A stretch that is empty now follows its cut to the nearest edit of that run that only wrote the same words. A new thread stores its first 200 characters, which show once it is detached. | `details`: "a comment follows a few words…" |
+| A comment on a few words that were cut and pasted said that they were gone, and not which they were. | So short a paste is no move. A stretch that is empty now follows its cut to the nearest edit of that run that only wrote the same words. The page asks again if the paste comes while a list is on its way, which the first try missed. A new thread stores its first 200 characters, which show once it is detached. | `details`: "a comment follows a few words…" |
 | A second paste of a footnote typed `[4]`. | A copy without its objects kept the note's number. That is left out. | `objects`: "wordui-7" |
 
 **Left.** If one person presses Enter at the end of the last line with words, while another does on the empty line below, they can still get one line (`known.test.ts`).

@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { EditReply, Redline, RevertReply } from "../src/api/types";
-import { World } from "./browser";
+import { type Tab, World } from "./browser";
 import { openWord } from "./docx";
 import { inspect } from "./inspect";
 
@@ -136,23 +136,34 @@ test("a reader's page holds still while someone types at the start of a long par
 test("a comment follows a few words through cuts and pastes, and quotes them once they are deleted", async () => {
   const doc = await create();
   await world.cluster.author("Ines").client.write(`/docs/${doc}/comments`, { find: "30 days", text: "Too short?" });
-  const [[ana], ben] = await Promise.all([
-    world.openAfar("Ana", { roundTripMs: 200 }, { doc }),
-    world.open("Ben", 1, { doc }),
-  ]);
-  const line = ana.page.locator(".cm-line:has(.commented)");
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc })]);
+  const marked = (tab: Tab) => tab.page.locator(".cm-line:has(.commented)").allTextContents();
+  // A list from between the cut and the paste reaches Ana only after the paste.
+  let [isRead, release] = [false, () => {}];
+  const pasted = new Promise<void>((resolve) => (release = resolve));
+  await expect.poll(() => marked(ana)).toEqual(["Pay in 30 days."]);
+  await ana.route(/\/comments\?/, async (route) => {
+    const response = await route.fetch();
+    if ((await response.text()).includes('"detached":true')) await ((isRead = true), pasted);
+    await route.fulfill({ response });
+  });
   for (const after of ["one year", "Fees"]) {
     await ben.place(" in 30 days", "select");
     await ben.press("Control+x");
+    await expect.poll(() => isRead).toBe(true);
     await ben.place(after);
     await ben.press("Control+v");
-    await ben.saved();
-    await expect.poll(async () => (await line.allTextContents()).join()).toContain(`${after} in 30 days`);
-    expect(await ana.page.locator(".commented").allTextContents()).toEqual(["30 days"]);
+    await ana.shows(`${after} in 30 days`, ".cm-content");
+    release();
+    for (const tab of [ana, ben]) {
+      await expect.poll(async () => (await marked(tab)).join()).toContain(`${after} in 30 days`);
+      expect(await tab.page.locator(".commented").allTextContents()).toEqual(["30 days"]);
+    }
   }
   await ben.place(" in 30 days", "select");
   await ben.press("Delete");
   await ana.shows(/no longer in the text\s+It was on “30 days”/, ".thread");
+  await ana.page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("Accept takes only the changes that are listed", async () => {

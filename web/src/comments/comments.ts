@@ -260,7 +260,13 @@ export class Comments {
 
   private hear({ welcome, revert, attributes, change }: PeerMessage): void {
     if (welcome ?? attributes ?? (this.places.size && revert)) this.loading.poke(true);
-    else if (change && this.threads.peek().some(({ detached }) => detached)) this.loading.poke();
+    else if (change && this.threads.peek().some((thread) => this.isDetached(thread))) this.loading.poke();
+  }
+
+  /** The screen knows of a cut before the list does, which may be on its way when the paste comes. */
+  private isDetached({ comment, detached }: Thread): boolean {
+    const place = this.places.get(comment);
+    return detached || (place !== undefined && place.from >= place.to);
   }
 
   private async load(): Promise<boolean> {
