@@ -21,4 +21,5 @@ With all peers silent, a command waited 26 s.
 
 **Cost.** A peer that falls silent during an upload of 250 kB or more is noticed 7.5 s later. Over TLS a command gives silent peers 8 s, since a first answer takes three round trips.
 
-**Left.** There is one distance for all peers. A client beside a cut-off peer and far from all others still gives those 1.5 s.
+**Left.** There is one distance for all peers. A client beside a cut-off peer and far from all others still gives those 1.5 s (`clients_near_cut_off_peer_hides_far_ones.py`, open).
+Waiting for them would add some 3 s to each call on an offline laptop, so it needs a distance for each peer that outlasts a command.
