@@ -48,6 +48,9 @@ pub async fn run(shell: Shell, rhythm: Arc<Rhythm>, mut completions: UnboundedRe
             commit_first(shell, &mut completions);
         }
         shell.schedule().follow_ticks(is_busy, rhythm.extra_tick());
+        if rhythm.is_strained() {
+            shell.drive(retract_sync::Node::note_strain);
+        }
         shell.rooms().set_extra_hold(rhythm.extra_hold());
         shell.flush();
         // An early tick is harmless, so the timer is touched only when the deadline comes closer.

@@ -21,6 +21,7 @@ const WORK_SHARE: f64 = 0.8;
 /// Strain a second, for each whole share of difference. A loop with no rest is at full strain after a second or so, and one
 /// long request hardly moves it.
 const STRAIN_RATE: f64 = 4.0;
+const LASTING_STRAIN: f64 = 0.1;
 /// How long a tick waits for its commit. The answers that a slower one holds up leave with a later tick.
 pub const COMMIT_WAIT: Duration = Duration::from_millis(1);
 /// Changes a second. With fewer, most ticks would have nothing to gather.
@@ -83,6 +84,11 @@ impl Rhythm {
 
     pub fn set_hurried(&self, is_hurried: bool) {
         self.state().is_hurried = is_hurried;
+    }
+
+    /// Whether it has had too little rest for longer than one slow request takes.
+    pub fn is_strained(&self) -> bool {
+        self.state().strain > LASTING_STRAIN
     }
 
     pub fn extra_tick(&self) -> Duration {

@@ -17,7 +17,7 @@ const MOST_NAMED: usize = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Shape {
     pub fitness: Fitness,
-    /// Its timers go off late, so a slow round trip says nothing about the link.
+    /// Its loop runs late, so a slow round trip says nothing about the link.
     pub is_busy: bool,
 }
 
@@ -109,7 +109,7 @@ impl Node {
     }
 
     pub(crate) fn tell_shape(&mut self, peer: PeerId) {
-        let shape = Shape { fitness: self.fitness(), is_busy: self.is_busy() };
+        let shape = Shape { fitness: self.fitness(), is_busy: self.slows_round_trips() };
         if shape != Shape::WELL {
             self.links.send(peer, &Message::Shape(shape));
         }

@@ -134,6 +134,8 @@ fn patience_ms(message: &Message) -> u64 {
 pub(crate) struct Links {
     pub open: BTreeMap<PeerId, Link>,
     pub now_ms: u64,
+    /// How much of a round trip may be this peer's own lateness.
+    pub in_loop_ms: u64,
     level: Level,
     /// The links with a frame begun, by when it has to leave.
     due: BTreeSet<(u64, PeerId)>,
@@ -149,6 +151,7 @@ impl Links {
         Self {
             open: BTreeMap::new(),
             now_ms,
+            in_loop_ms: 0,
             level,
             due: BTreeSet::new(),
             full: VecDeque::new(),
@@ -235,7 +238,8 @@ impl Links {
             link.far_clock = Some(header.clock.wrapping_sub(clock));
             if let Some(echo) = header.echo {
                 link.delay_ms = (clock.wrapping_sub(echo) as i16).max(0) as u64;
-                link.round_trips.note(self.now_ms, link.delay_ms);
+                let in_loops_ms = if link.shape.is_busy { u64::MAX } else { self.in_loop_ms };
+                link.round_trips.note(self.now_ms, link.delay_ms, in_loops_ms);
             }
         }
     }

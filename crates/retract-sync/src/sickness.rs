@@ -177,7 +177,7 @@ impl Node {
 
     /// One slow link may be the far end's fault, and one to a busy machine is. It takes most links, to several machines.
     fn are_links_slow(&mut self) -> bool {
-        let (now_ms, allowed_ms) = (self.now.steady_ms, SLOW_MS + 2 * self.latest_stall_ms());
+        let (now_ms, allowed_ms) = (self.now.steady_ms, SLOW_MS.saturating_add(self.links.in_loop_ms));
         let is_slow = |link: &Link| !link.shape.is_busy && link.round_trips.excess_ms(link.delay_ms) >= allowed_ms;
         let slow = Vec::from_iter(self.links_elsewhere().filter(|(_, link)| is_slow(link)).map(|(peer, _)| peer));
         if 2 * slow.len() <= self.links_elsewhere().count() || self.count_machines(&slow) < 2 {

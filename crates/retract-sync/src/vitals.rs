@@ -13,6 +13,8 @@ const SLOW_ONE_IN: u32 = 20;
 /// So many of the last four seconds have to be bad. One pause, of any length, spoils at most two.
 const BAD_SECONDS: u32 = 3;
 const STALL_SECONDS: usize = 8;
+/// A loop counts as strained for so long afterwards, which outlasts what its neighbours' gauges hold of that time.
+const STRAINED_MS: u64 = 5_000;
 
 /// Each can look like those below it, so only the first that holds is named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,9 +84,10 @@ pub(crate) struct RoundTrips {
 }
 
 impl RoundTrips {
-    pub fn note(&mut self, now_ms: u64, took_ms: u64) {
+    /// So much of it may have been spent in the loops at its ends.
+    pub fn note(&mut self, now_ms: u64, took_ms: u64, in_loops_ms: u64) {
         let least_ms = *self.least_ms.insert(self.least_ms.map_or(took_ms, |least_ms| least_ms.min(took_ms)));
-        self.gauge.note(now_ms, took_ms - least_ms);
+        self.gauge.note(now_ms, (took_ms - least_ms).saturating_sub(in_loops_ms));
     }
 
     pub fn excess_ms(&self, took_ms: u64) -> u64 {
@@ -96,6 +99,7 @@ impl RoundTrips {
 pub(crate) struct Vitals {
     timers: Gauge,
     stalls: Stalls,
+    strained_until_ms: u64,
     commits: Gauge,
     /// The append that is being timed, and since when.
     commit: Option<(u64, u64)>,
@@ -117,6 +121,21 @@ impl Node {
         self.enter(now);
         self.vitals.timers.note(self.now.steady_ms, late_ms);
         self.vitals.stalls.note(self.now.steady_ms, late_ms);
+        self.links.in_loop_ms = if self.is_strained() { u64::MAX } else { 2 * self.latest_stall_ms() };
+    }
+
+    /// The event loop has too little rest. What it has yet to read then waits for longer than any timer shows.
+    pub fn note_strain(&mut self, now: Time) {
+        (self.vitals.strained_until_ms, self.links.in_loop_ms) = (now.steady_ms + STRAINED_MS, u64::MAX);
+    }
+
+    fn is_strained(&self) -> bool {
+        self.now.steady_ms < self.vitals.strained_until_ms
+    }
+
+    /// Whether its loop alone can make another machine's round trip slow. That waits for two of its turns.
+    pub(crate) fn slows_round_trips(&self) -> bool {
+        self.is_busy() || self.is_strained() || self.late_ms() > 0
     }
 
     /// How late the event loop has lately been, again and again. 0 if no client would notice.
@@ -130,7 +149,7 @@ impl Node {
         self.vitals.stalls.of_last(2, self.now.steady_ms)[STALL_SECONDS - 1]
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.vitals.timers.is_ailing(self.now.steady_ms)
     }
 

@@ -81,6 +81,29 @@ fn nobody_moves_if_all_disks_are_slow_or_if_the_sick_machine_is_another() {
 }
 
 #[test]
+fn nobody_moves_if_all_loops_are_full_alike() {
+    for turn in [25 * MS..49 * MS, 5 * MS..70 * MS] {
+        play(async move |sim, ada| {
+            let until = sim.now() + 30 * SECOND;
+            for peer in 0..3 {
+                let (own, turn) = (sim.clone(), turn.clone());
+                sim.spawn(async move {
+                    while own.now() < until {
+                        own.world().set_paused(peer, true);
+                        own.sleep(turn.clone()).await;
+                        own.world().set_paused(peer, false);
+                        own.sleep(MS / 2..MS).await;
+                    }
+                });
+            }
+            for _ in 0..3 {
+                assert_eq!(moves(ada, |_| ()).await, [None; 2]);
+            }
+        });
+    }
+}
+
+#[test]
 fn an_idle_reader_hears_of_a_cut_and_of_its_end_and_is_not_taken_by_a_peer_that_is_cut_off_too() {
     play(async |sim, ada| {
         let mut reader = Editor::connect(ada, terms(ada).await.0, 0).await.unwrap();
