@@ -20,6 +20,7 @@ pub(crate) fn yield_to_all() {
 mod linux {
     use std::sync::LazyLock;
 
+    use rustix::process::{Pid, getpriority_process, setpriority_process};
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
     /// Those that the process may use. It is first read before any thread has a core of its own.
@@ -39,6 +40,14 @@ mod linux {
     /// For each thread that an event loop starts, which would otherwise stay on that one's core.
     pub fn use_any_core() {
         CORES.inspect(|all| _ = sched_setaffinity(None, all));
+    }
+
+    pub fn this_thread() -> Pid {
+        rustix::thread::gettid()
+    }
+
+    pub fn lower(thread: Pid, nicer: i32) {
+        getpriority_process(Some(thread)).and_then(|nice| setpriority_process(Some(thread), nice + nicer)).ok();
     }
 
     /// A thread that has the core keeps it for a slice of some milliseconds. This asks for the shortest slice, which kernels
@@ -70,6 +79,12 @@ mod elsewhere {
     pub fn take_own_core(_lane: usize, _lanes: usize) {}
 
     pub fn use_any_core() {}
+
+    pub fn this_thread() -> u32 {
+        0
+    }
+
+    pub fn lower(_thread: u32, _nicer: i32) {}
 
     pub fn take_short_slices(_nicer: i32) {}
 }

@@ -441,7 +441,7 @@ impl Handle {
         let is_heavy = |document: &Document| runs.len() > FEW_RUNS || runs.iter().any(|&run| document.is_heavy(run));
         match self.glance(is_heavy, &look).await? {
             Some(seen) => Ok(seen),
-            None => self.study(look).await,
+            None => Self { job: Demand { is_look: true, ..self.job }, ..self.clone() }.study(look).await,
         }
     }
 }
@@ -489,6 +489,7 @@ impl FromRequestParts for Handle {
         let sender = if parts.extensions.get::<Forwarded>().is_some() { Sender::Relay } else { Sender::Client }(which);
         let admission = Admission::from_request_parts(parts, api).await?;
         let mut handle = Self { sender, admission, ..Self::open(api.clone(), caller, doc, &read).await? };
+        handle.job.is_look = parts.method == http::Method::GET;
         handle.after.1 = parts.extensions.get().cloned();
         if api.core.peek(|node| node.summary(doc).is_some_and(|summary| summary.filing.is_trashed))
             && let Some(key) = parts.extensions.get().and_then(|RawBody(body)| tries::key_in(&handle.caller, body))

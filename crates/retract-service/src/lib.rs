@@ -26,6 +26,7 @@ mod firm;
 mod forwarding;
 mod guard;
 mod handle;
+mod heavy;
 mod host;
 mod line;
 pub mod live;

@@ -14,18 +14,8 @@ use super::extract::wait_ms;
 use super::extras::Annex;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
+use super::heavy::{self, FEW_MOVES, is_heavy, is_word};
 use super::{taken_back, word};
-
-/// Planning a step takes about as long as copying so many operations. A copy is never made for few, and always for many.
-const COPIED_PER_STEP: usize = 1_000;
-const FEW_STEPS: usize = 256;
-const MANY_STEPS: usize = 2_000;
-/// A paste is compared with what it replaces, and what is deleted is judged word by word.
-const LONG_REPLACEMENT: usize = 64 << 10;
-/// A move can add as many markers as the document has, so each may double the cost of the next.
-const FEW_MOVES: usize = 4;
-const FEW_MARKERS: usize = 1_000;
-const KEYSTROKE_BYTES: usize = 3;
 
 /// An edit's change, worked out on a copy of the document. Since a change is a function of its request and base, it is
 /// the one that the document itself would make.
@@ -103,7 +93,7 @@ impl Handle {
 /// Drafts an edit off the event loop if that is much work. Otherwise the document drafts it as it commits, and so it
 /// does for a retry or a refusal, which take no planning.
 pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
-    if !is_keystroke(edit) && handle.read(|document| Ok(is_heavy(document, edit))).await? {
+    if !is_word(edit) && handle.read(|document| Ok(is_heavy(document, edit))).await? {
         return Box::pin(draft_on_copy(handle, edit, &Annex::default())).await;
     }
     Ok(guard_on_copy(handle, edit).await?.without_change())
@@ -111,34 +101,7 @@ pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box
 
 /// Whether [`draft`] would have nothing to do.
 pub fn needs_no_draft(document: &mut Document, edit: &EditRequest) -> bool {
-    (is_keystroke(edit) || !is_heavy(document, edit)) && !word::is_slow_to_check(document, edit)
-}
-
-/// A sentence that is pasted or deleted can complete a move.
-fn may_move(step: &Step) -> bool {
-    step.splice().is_none_or(|it| it.insert.len().max(it.delete) > KEYSTROKE_BYTES)
-}
-
-/// The moves that are asked for by name, and those that cuts and pastes can make together.
-fn moves_among(steps: &[Step]) -> usize {
-    let splices = || steps.iter().filter_map(Step::splice);
-    let cuts = splices().filter(|it| it.insert.is_empty() && it.delete > KEYSTROKE_BYTES).count();
-    let pastes = splices().filter(|it| it.insert.len() > KEYSTROKE_BYTES).count();
-    steps.len() - splices().count() + cuts.min(pastes)
-}
-
-fn is_keystroke(edit: &EditRequest) -> bool {
-    matches!(edit.steps, [step] if !may_move(step))
-}
-
-fn is_heavy(document: &mut Document, &EditRequest { steps, .. }: &EditRequest) -> bool {
-    let replacing = steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0);
-    let many_steps = (document.operations() as usize / COPIED_PER_STEP).clamp(FEW_STEPS, MANY_STEPS);
-    replacing.map(|splice| splice.insert.len() + splice.delete).sum::<usize>() > LONG_REPLACEMENT
-        || steps.len() > many_steps
-        || moves_among(steps) > FEW_MOVES
-        || steps.iter().filter(|step| may_move(step)).count() * document.markers() > FEW_MARKERS
-        || document.is_slow_to_plan(steps)
+    (is_word(edit) || !is_heavy(document, edit)) && !word::is_slow_to_check(document, edit)
 }
 
 /// Asks a large Word document off the event loop. Its answer follows from the request and its base, so it still holds later.
@@ -215,7 +178,7 @@ pub async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>, annex: &Anne
 /// The handle for planning an edit on a copy.
 pub fn sized_for(handle: &Handle, edit: &EditRequest) -> Handle {
     let mut handle = handle.clone();
-    handle.job.is_long = edit.steps.len() > FEW_STEPS;
+    handle.job.is_long = heavy::is_long(edit, handle.is_seated);
     handle
 }
 

@@ -190,21 +190,6 @@ impl Document {
         }
     }
 
-    /// Whether the rules have much to read for these steps, as in text that has been edited many times. That is judged at the
-    /// same offsets of the present text, in a bounded time.
-    pub fn is_slow_to_plan(&self, steps: &[Step]) -> bool {
-        const AROUND: usize = 100;
-        const MANY_FRAGMENTS: usize = 2_000;
-        let view = self.view();
-        let near = |splice: &Splice| {
-            let ends =
-                [splice.at.saturating_sub(AROUND), splice.at.saturating_add(splice.delete).saturating_add(AROUND)];
-            let [start, end] = ends.map(|at| at.min(view.size().chars as usize) as u32);
-            view.fragments_in(start..end)
-        };
-        steps.iter().filter_map(Step::splice).flat_map(near).nth(MANY_FRAGMENTS).is_some()
-    }
-
     /// Whether a run was begun by a release with other rules, so that nothing new can be planned in it.
     pub fn has_other_rules(&self, run: crate::RunId) -> bool {
         self.find_edit_run(run).is_ok_and(|run| !self.history.run(run).opening.has_present_rules())

@@ -91,11 +91,13 @@ pub(crate) struct Demand {
     pub bytes: usize,
     /// It is sure to take much longer than [`LONG_JOB`].
     pub is_long: bool,
+    /// It only reads, so no save waits for it.
+    pub is_look: bool,
 }
 
 impl From<usize> for Demand {
     fn from(bytes: usize) -> Self {
-        Self { bytes, is_long: false }
+        Self { bytes, ..Self::default() }
     }
 }
 
@@ -104,7 +106,9 @@ impl From<usize> for Demand {
 pub enum Share {
     /// As much as the loop.
     Equal,
-    /// Half of that.
+    /// That for a moment, and then a quarter of it. A busy loop needs more than half its core.
+    Fading,
+    /// Half of the loop's.
     Half,
     /// A tenth of that.
     Tenth,
@@ -401,6 +405,7 @@ impl Worker {
     /// Several short jobs of agents run at once, and together get about what one long one does.
     fn share(&self) -> Share {
         match self.ticket {
+            Ticket { party, demand, .. } if party.rank < Rank::Agent && demand.is_look => Share::Fading,
             Ticket { party, .. } if party.rank < Rank::Agent => Share::Equal,
             Ticket { demand, .. } if demand.is_long => Share::Half,
             _ => Share::Tenth,

@@ -3,6 +3,7 @@
 //! A *slice* is one poll of a request. Once a round's slices have taken [`ROUND`], the rest queue, and the loop goes back to
 //! its sockets. So however many requests there are, a push or a keystroke that arrives is seen within one round.
 
+use std::mem::take;
 use std::time::Duration;
 
 use super::Rank;
@@ -13,6 +14,9 @@ const ROUND: Duration = Duration::from_millis(2);
 const HURRIED_ROUND: Duration = Duration::from_micros(400);
 /// However busy the ranks above it are, each gets one part in so many.
 const FLOOR: u32 = 10;
+/// People who wait send more keys at once, which is hardly dearer than one. So on a full loop they take all that they are given,
+/// and whoever is behind would stay so. Returning clients and agents each get one part for so many of theirs besides.
+const PEOPLES_PARTS: u32 = 2;
 /// What a slice costs is known only afterwards. So a round calls as many as would have filled the last, and so many more.
 const SPARE_CALLS: usize = 2;
 /// Handshakes may take another [`ROUND`] after a spent one, which is enough for about so many of their slices.
@@ -24,6 +28,7 @@ pub(super) struct Rounds {
     pub stretch: Duration,
     pub is_hurried: bool,
     spent: Duration,
+    by_people: Duration,
     served: usize,
     /// In nanoseconds. A rank that has some may run although the round is spent.
     credit: [i64; Rank::ALL.len()],
@@ -59,6 +64,9 @@ impl Rounds {
         if self.spent >= self.length() {
             self.credit[rank as usize] -= took.as_nanos() as i64;
         }
+        if rank == Rank::Person {
+            self.by_people += took;
+        }
         self.spent += took;
         self.served += 1;
     }
@@ -66,23 +74,24 @@ impl Rounds {
     /// The loop is about to look at its sockets of its own accord.
     pub fn end_if_all_are_served(&mut self) {
         if self.served > 0 && self.first_waiting().is_none() {
-            (self.spent, self.served) = (Duration::ZERO, 0);
+            (self.spent, self.by_people, self.served) = (Duration::ZERO, Duration::ZERO, 0);
         }
     }
 
     /// Those who are called and find the round spent go back to the front.
     pub fn begin(&mut self) {
         let growth = self.length().div_duration_f32(self.spent.max(self.length() / 4));
-        let mut calls = (std::mem::take(&mut self.served) as f32 * growth) as usize + SPARE_CALLS;
-        let earned = (std::mem::take(&mut self.spent) / FLOOR).as_nanos() as i64;
+        let mut calls = (take(&mut self.served) as f32 * growth) as usize + SPARE_CALLS;
+        let (floor, beside_people) = (take(&mut self.spent) / FLOOR, take(&mut self.by_people) / PEOPLES_PARTS);
+        let calls_beside_people = if beside_people.is_zero() { 0 } else { calls / PEOPLES_PARTS as usize };
         for rank in Rank::ALL {
             let credit = &mut self.credit[rank as usize];
-            let (earned, own_calls) = if rank == Rank::Handshake {
-                (ROUND.as_nanos() as i64, HANDSHAKE_CALLS)
-            } else {
-                (earned, SPARE_CALLS)
+            let (earned, own_calls) = match rank {
+                Rank::Handshake => (ROUND, HANDSHAKE_CALLS),
+                Rank::CatchUp | Rank::Agent => (floor + beside_people, SPARE_CALLS.max(calls_beside_people)),
+                _ => (floor, SPARE_CALLS),
             };
-            *credit = earned + (*credit).min(0);
+            *credit = earned.as_nanos() as i64 + (*credit).min(0);
             let mut own_calls = if *credit > 0 { own_calls } else { 0 };
             for stage in Stage::ALL {
                 while calls.max(own_calls) > 0

@@ -130,6 +130,28 @@ fn a_lower_rank_gets_about_a_tenth_of_a_full_loop() {
 }
 
 #[test]
+fn agents_and_returning_clients_keep_up_beside_people_who_fill_the_loop() {
+    for rank in [Rank::CatchUp, Rank::Agent] {
+        let mut peer = Loop::new();
+        (0..500).for_each(|_| peer.ask(Rank::Person, 1, MS / 10));
+        (0..60).for_each(|_| peer.ask(rank, 2, MS / 10));
+        let last = peer.finish().iter().rposition(|(_, party, _)| party.rank == rank).unwrap();
+        assert!((120..220).contains(&last), "{rank:?}: {last}");
+    }
+}
+
+#[test]
+fn a_persons_long_look_fades_and_their_write_does_not() {
+    let Loop { schedule, .. } = Loop::new();
+    let share = |rank, is_look| {
+        let worker = schedule.worker(Party { rank, author: 1 }, Demand { is_look, ..Demand::default() });
+        worker.now_or_never().unwrap().share()
+    };
+    let shares = [share(Rank::Revert, true), share(Rank::Revert, false), share(Rank::Agent, true)];
+    assert_eq!(shares, [Share::Fading, Share::Equal, Share::Tenth]);
+}
+
+#[test]
 fn one_agents_flood_is_refused_at_a_pace_and_the_other_agents_are_served() {
     let mut peer = Loop::new();
     (0..500).for_each(|_| peer.ask(Rank::Agent, 1, MS));
@@ -183,8 +205,9 @@ fn a_long_job_gives_up_its_worker_and_a_person_needs_none_of_the_agents() {
 #[test]
 fn jobs_that_are_known_to_be_long_take_turns_with_a_sure_share_and_hold_up_no_short_one() {
     let Loop { schedule, .. } = Loop::new();
-    let worker =
-        |rank, author, is_long| Box::pin(schedule.worker(Party { rank, author }, Demand { bytes: 0, is_long }));
+    let worker = |rank, author, is_long| {
+        Box::pin(schedule.worker(Party { rank, author }, Demand { is_long, ..Demand::default() }))
+    };
     let first = worker(Rank::Agent, 1, true).now_or_never().unwrap();
     let [mut second, mut third] = [2, 3].map(|author| worker(Rank::Agent, author, true));
     assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
@@ -202,7 +225,7 @@ fn jobs_that_are_known_to_be_long_take_turns_with_a_sure_share_and_hold_up_no_sh
 #[test]
 fn the_waits_for_the_loop_and_for_a_worker_have_one_limit() {
     let Loop { watch, schedule, .. } = Loop::new();
-    let (party, demand) = (|author| Party { rank: Rank::Agent, author }, Demand { bytes: 0, is_long: true });
+    let (party, demand) = (|author| Party { rank: Rank::Agent, author }, Demand { is_long: true, ..Demand::default() });
     let _running = schedule.worker(party(1), demand).now_or_never().unwrap();
     let mut second = pin!(schedule.worker_or_refuse(party(2), demand, LONGEST_WAIT - 1_000 * MS));
     while (&mut second).now_or_never().is_none() {

@@ -1,0 +1,3 @@
+# The long tail: why a busy cluster tipped over
+
+The figures follow.
