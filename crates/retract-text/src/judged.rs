@@ -48,7 +48,7 @@ impl Document {
             return false;
         }
         let (now, mut cuts) = (self.view().gap_at(joint), Cuts::new());
-        for segment in &history.graph.segments[history.graph.segment_of(came)..] {
+        for segment in history.graph.segments.iter_from(history.graph.segment_of(came)) {
             add_cut(&mut cuts, segment.op(segment.lv.max(came)));
         }
         self.present.look_at(&self.history, cuts, &mut Watch::Nothing);

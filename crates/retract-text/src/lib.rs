@@ -34,6 +34,7 @@ mod anchor;
 mod attributes;
 mod change;
 mod checkout;
+mod chunks;
 mod codec;
 mod document;
 mod draft;

@@ -308,7 +308,7 @@ impl Document {
                 test(&stints[history.stint_among(stints, op)].by)
             }
         };
-        for segment in &graph.segments[graph.segment_of(from)..] {
+        for segment in graph.segments.iter_from(graph.segment_of(from)) {
             let (op, run) = (graph.op(segment.lv.max(from)), history.chain(segment.chain).run);
             let named = |effect: &Effect, prefix: &str| match *effect {
                 Effect::Attribute(at) => history.run_named_in(history.attributes[at as usize].0.strip_prefix(prefix)?),

@@ -195,13 +195,14 @@ impl Checkout {
 
     /// The slots that depend on some operations. Brings up to date the operations that are linked to them.
     pub(super) fn affected(&mut self, history: &History, mut unsettled: Unsettled) -> SmallVec<[Slots; 16]> {
-        let (mut affected, mut heirs, mut done) = (SmallVec::new(), Vec::new(), 0);
+        let (mut affected, mut heirs, mut done) = (SmallVec::with_capacity(2 * unsettled.len()), Vec::new(), 0);
+        let mut bound = SmallVec::<[Op; 4]>::new();
         // The runs in which a `keep` has come or gone. Their other choices are looked at once for all of those.
         let mut contested = SmallVec::<[RunIx; 2]>::new();
         while let Some(ops) = unsettled.get(done).map(|&ops| self.taken(ops)) {
-            let mut bound: SmallVec<[Op; 4]> = history.needing(ops).collect();
-            affected.push(history.written(ops));
-            history.chain(ops.chain).each_effect(
+            bound.clear();
+            history.needing(ops).for_each(|op| bound.push(op));
+            let written = history.chain(ops.chain).each_effect_and_written(
                 ops.start..ops.end,
                 #[inline(always)]
                 |seq, effect| match effect {
@@ -212,15 +213,20 @@ impl Checkout {
                     _ => {}
                 },
             );
+            if !written.is_empty() {
+                affected.push(written);
+            }
             bound.dedup();
-            for op in bound {
+            for &op in &bound {
                 self.heed_vetoes(history, op, &mut unsettled);
                 let spared =
                     self.rebind(history, op, &mut unsettled).map(|target| history.targets[target as usize].run);
-                contested.extend(spared.filter(|run| !contested.contains(run)));
+                if let Some(run) = spared.filter(|run| !contested.contains(run)) {
+                    contested.push(run);
+                }
             }
             done += 1;
-            if done == unsettled.len() {
+            if done == unsettled.len() && !contested.is_empty() {
                 unsettled.extend(contested.drain(..).flat_map(|run| history.choices(run)).map(|&op| op.into()));
             }
         }
@@ -301,7 +307,9 @@ impl View<'_> {
         watch: &mut Watch,
     ) -> Size {
         // `at` is the offset of fragment `measured`, and splits have moved the chosen ones on by `added`.
-        let (mut growth, mut measured, mut added, mut merges, mut changed) = (Size::default(), 0, 0, false, 0);
+        let (mut growth, mut measured, mut added, mut changed) = (Size::default(), 0, 0, 0);
+        // The first and the last fragment that may now be one with a neighbour.
+        let mut merging = None::<(usize, usize)>;
         // Slots whose writers have one standing. Most of a leaf's chosen fragments are among the same.
         let mut alike = (Slots { chain: 0, start: 0, end: 0 }, Standing::Absent);
         while chosen != 0 {
@@ -326,7 +334,9 @@ impl View<'_> {
                 }
                 self.judged(was, writer, |kind, op| self.acts(kind, op))
             };
-            fragments.make_mut()[index].meta = part.meta;
+            if part.meta != was.meta {
+                fragments.make_mut()[index].meta = part.meta;
+            }
             if part.visible() != was.visible() {
                 while watch.is_on() && measured < index {
                     (at, measured) = (at + fragments[measured].size(), measured + 1);
@@ -344,14 +354,16 @@ impl View<'_> {
             }
             if part.form() == Form::Text {
                 let joins_next = fragments.get(index + 1).is_some_and(|next| part.joins(next));
-                merges |= joins_next || fragments[..index].last().is_some_and(|last| last.joins(&part));
+                if joins_next || fragments[..index].last().is_some_and(|last| last.joins(&part)) {
+                    merging = Some((merging.map_or(index, |(first, _)| first), index));
+                }
             }
         }
         if self.tree.is_mixed() {
             stirred.note(self.history, fragments, changed);
         }
-        if merges {
-            join_fragments(fragments);
+        if let Some((first, last)) = merging {
+            join_fragments(fragments, first.saturating_sub(1)..fragments.len().min(last + 2));
         }
         growth
     }

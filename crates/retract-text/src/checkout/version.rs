@@ -37,13 +37,14 @@ impl Checkout {
         if !self.lacks.is_empty() && self.take_in(history, way).is_none() {
             self.take_in_all(history);
         }
-        let (mut unsettled, mut targets, listed) = (Unsettled::new(), Vec::new(), self.cuts.len());
+        let (mut unsettled, mut targets, listed) =
+            (Unsettled::with_capacity(2 * way.len()), Vec::new(), self.cuts.len());
         let mut any_whole = false;
+        self.absences = Default::default();
         for &Op { chain, seq } in way {
             let (held, standings) = (history.chain(chain), &mut self.standings[chain as usize]);
             let cut = if seq < held.next_seq { seq } else { u32::MAX };
             let was = std::mem::replace(&mut standings.cut, cut);
-            self.absences = Default::default();
             standings.cut_char = if cut == u32::MAX { cut } else { held.chars_before(cut) };
             match self.cuts[..listed].binary_search_by_key(&chain, |cut| cut.chain) {
                 Ok(place) => self.cuts[place].seq = cut,
@@ -51,12 +52,16 @@ impl Checkout {
             }
             any_whole |= cut == u32::MAX;
             let ops = Ops { chain, start: was.min(cut), end: was.max(cut).min(held.next_seq) };
-            unsettled.extend((!ops.is_empty()).then_some(ops));
-            held.each_effect(ops.start..ops.end, |_, effect| {
-                if let Effect::Level { target, .. } = effect {
-                    targets.push(target);
-                }
-            });
+            if !ops.is_empty() {
+                unsettled.push(ops);
+            }
+            if held.has_levels {
+                held.each_effect(ops.start..ops.end, |_, effect| {
+                    if let Effect::Level { target, .. } = effect {
+                        targets.push(target);
+                    }
+                });
+            }
         }
         if !self.cuts[listed.saturating_sub(1)..].is_sorted() {
             self.cuts.sort();

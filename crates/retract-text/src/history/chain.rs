@@ -59,6 +59,8 @@ pub(crate) struct Chain {
     pub format: u8,
     /// Some of its operations have a [weight](super::weights).
     pub has_weights: bool,
+    /// Some of them write a level.
+    pub has_levels: bool,
     /// `None` unless it has grown since it was loaded.
     pub tip: Option<Tip>,
     /// Its own index.
@@ -99,6 +101,7 @@ impl Chain {
             edits_text: of.opening.role.edits_text(),
             format: of.opening.format,
             has_weights: false,
+            has_levels: false,
             tip: None,
             own,
             first_char,
@@ -430,6 +433,22 @@ impl Chain {
         self.each_stroke(ops, |stroke, ops| self.each_effect_of(stroke, ops, &mut visit));
     }
 
+    /// The same, and the slots that they wrote, for one search.
+    #[inline(always)]
+    pub fn each_effect_and_written(&self, ops: Range<u32>, mut visit: impl FnMut(u32, Effect)) -> Slots {
+        let (mut start, mut end) = (None, 0);
+        self.each_stroke_until(ops, |stroke, ops, next| {
+            start.get_or_insert_with(|| chars_before_in(stroke, ops.start));
+            end = match next {
+                Some(next) if next.seq == ops.end => next.n,
+                None if self.next_seq == ops.end => self.next_char(),
+                _ => chars_before_in(stroke, ops.end),
+            };
+            self.each_effect_of(stroke, ops, &mut visit);
+        });
+        Slots { chain: self.own, start: start.unwrap_or(0), end }
+    }
+
     /// Adds what some spans of its operations, which are in order, wrote and deleted. One pass serves them all.
     pub fn add_work(&self, spans: &[Ops], written: &mut Vec<Slots>, deleted: &mut Vec<Slots>) {
         let Some(first) = spans.first() else { return };
@@ -485,6 +504,16 @@ impl Chain {
     /// The strokes that hold some operations, each with its share of them.
     #[inline(always)]
     pub fn each_stroke(&self, ops: Range<u32>, mut visit: impl FnMut(&Stroke, Range<u32>)) {
+        self.each_stroke_until(
+            ops,
+            #[inline(always)]
+            |stroke, ops, _| visit(stroke, ops),
+        );
+    }
+
+    /// The same, each with the stroke after it.
+    #[inline(always)]
+    fn each_stroke_until(&self, ops: Range<u32>, mut visit: impl FnMut(&Stroke, Range<u32>, Option<&Stroke>)) {
         let (mut seq, end) = (ops.start.max(self.first_seq), ops.end.min(self.next_seq));
         if seq >= end {
             return;
@@ -492,8 +521,9 @@ impl Chain {
         let (list, mut index) = (&self.strokes().list[..], self.stroke_of(seq));
         while seq < end {
             count_step();
-            let stop = list.get(index + 1).map_or(end, |next| next.seq.min(end));
-            visit(&list[index], seq..stop);
+            let next = list.get(index + 1);
+            let stop = next.map_or(end, |next| next.seq.min(end));
+            visit(&list[index], seq..stop, next);
             (seq, index) = (stop, index + 1);
         }
     }

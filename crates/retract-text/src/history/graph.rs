@@ -5,8 +5,9 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::guide::Guide;
+use super::starts::Starts;
 use super::walk::Walk;
+use crate::chunks::{Chunks, Rows};
 use crate::local::{ChainIx, Lv, Op, count_step};
 use crate::review::meter::spend;
 use crate::snug::Snug;
@@ -94,11 +95,10 @@ impl Prefix {
 /// A change is known here by the [`Lv`] of its last operation.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Graph {
-    pub segments: Vec<Segment>,
-    by_lv: Guide,
-    /// Lists of parents, each sorted and after its length. Writers who had seen the same share one.
-    lists: Vec<Lv>,
-    last_list: u32,
+    pub segments: Chunks<Segment>,
+    by_lv: Starts,
+    /// Lists of parents. Writers who had seen the same share one.
+    lists: Rows,
     /// A bit for each operation whose change goes on after it, unless that is a whole segment. Those past the end are zero.
     unended: Vec<u64>,
     pub len: Lv,
@@ -106,20 +106,6 @@ pub(crate) struct Graph {
     pub heads: Lvs,
     /// How many of them are bare.
     bare: usize,
-}
-
-/// The last item of the leading ones that pass a test, which the first does. Gallops back from the end, since recent
-/// changes are asked for most.
-#[inline]
-pub(crate) fn last_where<T>(items: &[T], passes: impl Fn(&T) -> bool) -> usize {
-    let (mut high, mut step) = (items.len(), 1);
-    loop {
-        let low = high.saturating_sub(step);
-        if low == 0 || passes(&items[low]) {
-            return low + items[low + 1..high].partition_point(passes);
-        }
-        (high, step) = (low, step * 4);
-    }
 }
 
 impl Graph {
@@ -163,9 +149,10 @@ impl Graph {
     /// Notes that a segment is no longer bare, if it was.
     #[inline]
     fn build_on(&mut self, index: usize) {
-        let segment = &mut self.segments[index];
-        self.bare -= usize::from(segment.is(Segment::BARE));
-        segment.flags &= !Segment::BARE;
+        if self.segments[index].is(Segment::BARE) {
+            self.bare -= 1;
+            self.segments[index].flags &= !Segment::BARE;
+        }
     }
 
     fn flip_ending(&mut self, lv: Lv) {
@@ -210,25 +197,25 @@ impl Graph {
             let index = self.segment_of(parent);
             let is_last = parent + 1 == self.segment_end(index);
             self.build_on(index);
-            let segment = &mut self.segments[index];
+            let segment = &self.segments[index];
             prefixes.iter_mut().flatten().for_each(|prefix| prefix.note(parent, segment, is_last));
             floor = floor.max(segment.floor);
             clock = clock.max(segment.clock + (parent - segment.lv) + 1);
             if is_last && segment.first_child == Lv::MAX {
-                segment.first_child = lv;
+                self.segments[index].first_child = lv;
                 self.heads.remove(self.heads.binary_search(&parent).expect("a change without children is a head"));
             }
         }
         let (is_bare, leads) = (parents.is_empty() && count == 1, self.heads.len() == self.bare);
         let floor = if leads { lv } else { floor.max(prefixes.iter().flatten().find_map(Prefix::len).unwrap_or(0)) };
         let (flags, parents) =
-            if let [only] = *parents { (Segment::ONE_PARENT, only) } else { (0, self.store(parents)) };
+            if let [only] = *parents { (Segment::ONE_PARENT, only) } else { (0, self.lists.store(parents)) };
         let flags = flags | (u8::from(is_bare) * Segment::BARE) | (u8::from(leads) * Segment::LEADS);
         self.bare += usize::from(is_bare);
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push_snug(Segment {
+        self.segments.push(Segment {
             lv,
             chain,
             seq,
@@ -240,22 +227,8 @@ impl Graph {
             first_child: Lv::MAX,
             floor,
         });
-        self.by_lv.note_length(self.segments.len());
+        self.by_lv.push(lv);
         self.segments.len() as u32 - 1
-    }
-
-    fn store(&mut self, parents: &[Lv]) -> u32 {
-        let (start, last) = (self.lists.len(), self.last_list as usize);
-        self.lists.make_room(1 + parents.len());
-        self.lists.push(parents.len() as u32);
-        self.lists.extend_from_slice(parents);
-        self.lists[start + 1..].sort_unstable();
-        if self.lists[last..start] == self.lists[start..] {
-            self.lists.truncate(start);
-        } else {
-            self.last_list = start as u32;
-        }
-        self.last_list
     }
 
     /// The chains with a change that had not seen all edits that came before it here, maybe more than once each. Of any two
@@ -273,12 +246,15 @@ impl Graph {
 
     pub fn memory_bytes(&self) -> usize {
         // Its chain lists each segment too.
-        self.segments.len() * (size_of::<Segment>() + 4) + size_of_val(&self.lists[..]) + size_of_val(&self.unended[..])
+        self.segments.len() * (size_of::<Segment>() + 4)
+            + self.by_lv.memory_bytes()
+            + self.lists.memory_bytes()
+            + size_of_val(&self.unended[..])
     }
 
     #[inline]
     pub fn segment_of(&self, lv: Lv) -> usize {
-        self.by_lv.find(&self.segments, |segment| segment.lv, lv)
+        self.by_lv.holding(lv)
     }
 
     #[inline]
@@ -291,7 +267,7 @@ impl Graph {
         if self.segments[index].is(Segment::ONE_PARENT) {
             std::slice::from_ref(parents)
         } else {
-            &self.lists[*parents as usize + 1..][..self.lists[*parents as usize] as usize]
+            self.lists.get(*parents)
         }
     }
 

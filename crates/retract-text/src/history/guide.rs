@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, OnceLock};
 
-use super::graph::last_where;
 use crate::finger::Finger;
 
 /// A list up to this long is searched without a table.
@@ -34,6 +33,20 @@ impl Table {
             index as u32
         };
         Arc::new(Self { len, first_key, shift, starts: (0..=span >> shift).map(start).collect() })
+    }
+}
+
+/// The last item of the leading ones that pass a test, which the first does. Gallops back from the end, since recent
+/// changes are asked for most.
+#[inline]
+fn last_where<T>(items: &[T], passes: impl Fn(&T) -> bool) -> usize {
+    let (mut high, mut step) = (items.len(), 1);
+    loop {
+        let low = high.saturating_sub(step);
+        if low == 0 || passes(&items[low]) {
+            return low + items[low + 1..high].partition_point(passes);
+        }
+        (high, step) = (low, step * 4);
     }
 }
 

@@ -12,6 +12,7 @@ mod levels;
 mod naming;
 mod outlook;
 mod relations;
+mod starts;
 pub(crate) mod strokes;
 mod tracks;
 mod walk;

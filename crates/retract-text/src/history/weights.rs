@@ -17,6 +17,7 @@ impl History {
             _ => return,
         };
         let chain = &mut self.chains[op.chain as usize];
+        chain.has_levels |= matches!(effect, Effect::Level { .. });
         if turned >= if chain.edits_text { LEAST } else { 1 } {
             chain.has_weights = true;
             let weight = self.weights.entry(op).or_default();

@@ -24,10 +24,8 @@ struct Pair {
 impl View<'_> {
     /// Those of some operations that write a sign of emphasis.
     pub(super) fn writing_marks(self, ops: Ops) -> Vec<Op> {
-        let (written, mut text) = (self.history.written(ops), String::new());
-        self.history.spell(written, &mut text);
-        let signs = text.chars().zip(written.each()).filter(|(char, _)| SIGNS.contains(char));
-        signs.map(|(_, slot)| self.history.writer(slot)).collect()
+        let signs = self.history.written(ops).each().filter(|&slot| SIGNS.contains(&self.history.char(slot)));
+        signs.map(|slot| self.history.writer(slot)).collect()
     }
 
     /// The pair that an operation writes a mark of, while both its marks show.

@@ -212,19 +212,23 @@ impl Sight<'_> {
     /// When this run finished the word that it was typing or erasing in a window at some `time`, before its present `row`.
     pub fn end_of_word(&self, window: &Window, mut time: u32, row: Row) -> u32 {
         let since = time + 1..self.clock(row.first);
-        let mut keys = Vec::with_capacity(window.cells.len());
+        let (history, mut keys) = (self.view.history, SmallVec::<[(Op, bool, bool); 64]>::new());
         for cell in window.cells.iter().filter(|cell| cell.form == Form::Text && !since.is_empty()) {
-            let erased = self.markers(cell.marks, cell.slot.n, MarkKind::Delete).map(|key| (key, false));
-            let wrote = self.is_own(cell.slot.chain).then(|| (self.view.history.writer(cell.slot), true));
-            for (key, types) in erased.chain(wrote).filter(|(key, _)| self.is_own(key.chain)) {
-                let clock = self.clock(key);
-                if since.contains(&clock) {
-                    keys.push((clock, key, types, cell.char.is_whitespace()));
+            for mark in self.view.marks().live(cell.marks) {
+                let key = mark.op(cell.slot.n);
+                if mark.kind == MarkKind::Delete && self.is_own(key.chain) && self.view.acts(mark.kind, key) {
+                    keys.push((key, false, cell.char.is_whitespace()));
                 }
             }
+            if self.is_own(cell.slot.chain) {
+                keys.push((history.writer(cell.slot), true, cell.char.is_whitespace()));
+            }
         }
-        keys.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| self.view.history.by_age(&a.1, &b.1)));
-        for (_, key, types, is_blank) in keys.into_iter().filter(|it| !self.view.history.is_aside(it.1)) {
+        // Within a chain, the order of age is that of the numbers.
+        keys.sort_by(|(a, ..), (b, ..)| if a.chain == b.chain { a.seq.cmp(&b.seq) } else { history.by_age(a, b) });
+        let keys = &keys[keys.partition_point(|it| self.clock(it.0) < since.start)..];
+        let keys = keys.iter().take_while(|it| self.clock(it.0) < since.end);
+        for &(key, types, is_blank) in keys.filter(|it| !history.is_aside(it.0)) {
             if (is_blank && !types) || key_before(self.view, key).is_none_or(|before| self.clock(before) > time) {
                 break;
             }

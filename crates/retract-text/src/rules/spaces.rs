@@ -104,7 +104,9 @@ impl Reader<'_> {
             let left = if could_show { last.replace(index) } else { None };
             let is_alike =
                 goes_on && (cell.marks == 0 || self.sight.view.marks().live(cell.marks).all(|it| it.step == 0));
-            spaces.extend(left.filter(|_| !is_alike).and_then(|left| self.space_between(left, index)));
+            if let Some(space) = left.filter(|_| !is_alike).and_then(|left| self.space_between(left, index)) {
+                spaces.push(space);
+            }
         }
         spaces
     }

@@ -41,15 +41,16 @@ impl Tree {
         let mut last = (NONE, 0);
         for &(leaf, slots) in &parts {
             count_step();
-            let (fragments, mut chosen, mut left) = (self.leaf_mut(leaf), 0, slots.len());
+            let (fragments, mut chosen, mut left) = (&self.leaf_mut(leaf)[..], 0, slots.len());
             // Edits mostly move forwards, so the next slots tend to be a little further on than the last.
             let mut index = if last.0 == leaf { last.1 } else { 0 };
+            let meets = |one: &Fragment| {
+                (one.slots.chain == slots.chain) & (one.slots.start < slots.end) & (slots.start < one.slots.end)
+            };
             while left > 0 {
-                index = if index < fragments.len() { index } else { 0 };
-                if fragments[index].slots.chain == slots.chain {
-                    let shared = fragments[index].slots.overlap(slots);
-                    (chosen, left) = (chosen | u32::from(shared > 0) << index, left - shared);
-                }
+                let further = fragments[index..].iter().position(meets).map(|passed| index + passed);
+                index = further.or_else(|| fragments.iter().position(meets)).expect("a slot is in its home leaf");
+                (chosen, left) = (chosen | 1 << index, left - fragments[index].slots.overlap(slots));
                 index += 1;
             }
             self.leaves[leaf as usize].chosen |= chosen;

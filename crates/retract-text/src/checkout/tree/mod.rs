@@ -557,15 +557,17 @@ pub(super) fn insert_fragment(fragments: &mut EcoVec<Fragment>, index: usize, fr
     fragments.insert(index, fragment);
 }
 
-/// Merges all like neighbours in a leaf.
-pub(super) fn join_fragments(fragments: &mut EcoVec<Fragment>) {
-    let (all, mut last) = (fragments.make_mut(), 0);
-    for index in 1..all.len() {
+/// Merges all like neighbours in a part of a leaf.
+pub(super) fn join_fragments(fragments: &mut EcoVec<Fragment>, part: std::ops::Range<usize>) {
+    let (all, mut last) = (fragments.make_mut(), part.start);
+    for index in part.start + 1..part.end {
         let next = all[index];
         if !all[last].join(next) {
             last += 1;
             all[last] = next;
         }
     }
-    fragments.truncate(last + 1);
+    all.copy_within(part.end.., last + 1);
+    let len = all.len() - (part.end - (last + 1));
+    fragments.truncate(len);
 }
