@@ -124,6 +124,11 @@ impl Rows {
         *self.last.insert((self.full.len() << OFFSET_BITS | start) as u32)
     }
 
+    #[inline(always)]
+    pub fn last_number(&self) -> Option<u32> {
+        self.end.last().copied()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.numbers * size_of::<u32>()
     }

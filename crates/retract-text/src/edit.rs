@@ -41,6 +41,7 @@ impl Document {
 
     /// A result is some hundred bytes, so each way out of here makes its own and none is passed along.
     pub(crate) fn edit_here(&mut self, run: RunIx, edit: &Edit, allowed: Result<(), Error>) -> Result<Written, Error> {
+        crate::warm::fetch_for_change(&self.history, &self.present, self.history.opening(run).chain);
         let stopped_at = self.stopped_at(run);
         let footing = &self.footing(run, edit.base)?;
         match self.admit(footing, edit, allowed, stopped_at) {

@@ -87,6 +87,7 @@ mod undo;
 mod versions;
 mod vetoed;
 mod views;
+mod warm;
 
 pub use accepting::Review;
 pub use anchor::{Anchor, AnchorRange, Side};

@@ -207,6 +207,7 @@ impl Document {
             && let Some(cuts) = self.history.cuts_within(heads, CROSSED as usize)
             && self.history.operations_beyond(&cuts) + self.history.weight_beyond(&cuts) <= CROSSED
         {
+            cuts.iter().for_each(|cut| crate::warm::fetch_chain(&self.history, &self.present, cut.chain));
             self.present.shift(&self.history, &cuts, &mut Watch::Nothing);
             return None;
         }
@@ -290,7 +291,19 @@ impl Document {
 
     /// Whether an edit at `base` had better wait for an [`Errand`].
     pub fn is_far_to_edit(&mut self, base: &Version) -> bool {
-        self.history.graph.len > FAR && self.way_to(base).is_ok_and(|(_, _, way)| self.is_too_many(way.len()))
+        self.history.graph.len > FAR
+            && !self.is_plainly_near(base)
+            && self.way_to(base).is_ok_and(|(_, _, way)| self.is_too_many(way.len()))
+    }
+
+    /// Whether one of a version's heads tells that it lacks little. It does for nearly every key.
+    fn is_plainly_near(&self, version: &Version) -> bool {
+        let (history, graph) = (&self.history, &self.history.graph);
+        let lacks_little = |(_, head): (Op, Lv)| {
+            let floor = graph.segments[graph.segment_of(head)].floor();
+            history.weightless_from <= floor && graph.len - floor <= FAR / 2
+        };
+        version.heads().iter().any(|head| history.find_head(head).is_ok_and(lacks_little))
     }
 
     /// Brings a copy of the nearest checkout to `base`, for edits there and near it. Costs a copy of the document.

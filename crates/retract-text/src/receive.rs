@@ -31,6 +31,9 @@ impl Document {
         let (path, edits_text, format) = match &header.place {
             Place::Opens(opening) => (Path::opening(&self.history), opening.role.edits_text(), opening.format),
             Place::Follows { prev, is_parent } => {
+                if let Some(chain) = self.history.first_chain(prev.run) {
+                    crate::warm::fetch_for_change(&self.history, &self.present, chain);
+                }
                 let (op, lv) = self.history.find_change(prev)?;
                 if *is_parent {
                     parents.push(lv);

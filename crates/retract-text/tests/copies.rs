@@ -30,3 +30,31 @@ fn an_edit_on_a_copy_shares_most_of_the_document_and_changes_none_of_it() {
     scatter(&mut document, runs[0], &mut rng);
     assert!(copy.save() == saved);
 }
+
+#[test]
+fn a_copy_of_a_busy_document_takes_few_bytes_for_each_key() {
+    const WRITERS: usize = 30;
+    const PHRASE: &str = "without delay ";
+    let (mut document, line) = (Document::new(), "The Supplier shall deliver the goods.\n");
+    document.create(&by(0), &line.repeat(WRITERS), &[], None).unwrap();
+    let runs = Vec::from_iter((1..=WRITERS).map(|nonce| document.open_run(&by(nonce as u64), None).unwrap().id.run));
+    // Each writer types in a line of their own, on what the document was after their last key.
+    let mut bases = vec![document.version(); WRITERS];
+    let mut type_rounds = |document: &mut Document, rounds: std::ops::Range<usize>| {
+        for (round, writer) in rounds.flat_map(|round| (0..WRITERS).map(move |writer| (round, writer))) {
+            let (at, insert) = (writer * (line.len() + round) + 19 + round, &PHRASE[round % PHRASE.len()..][..1]);
+            let steps = &[Step::Typed(Splice { at, delete: 0, insert })];
+            let edit = Edit { run: runs[writer], base: Some(&bases[writer]), steps, unit: Unit::Scalar, key: None };
+            document.edit(&edit).unwrap();
+            bases[writer] = document.version();
+        }
+        allocation_counter::measure(|| drop(document.clone())).bytes_total
+    };
+    let [early, late] = [0..210, 210..420].map(|rounds| type_rounds(&mut document, rounds));
+    assert_eq!(
+        document.text(),
+        format!("The Supplier shall {}deliver the goods.\n", PHRASE.repeat(30)).repeat(WRITERS)
+    );
+    let each = late.saturating_sub(early) / (210 * WRITERS as u64);
+    assert!(each < 40, "{each} bytes for each key");
+}

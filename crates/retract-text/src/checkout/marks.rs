@@ -114,6 +114,11 @@ impl Marks {
         self.all.shrink_to(self.all.len() + self.all.len() / 64);
     }
 
+    #[inline(always)]
+    pub(super) fn warm(&self) -> u32 {
+        self.all.last().map_or(0, |mark| mark.0 as u32)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.all[..]) + size_of_val(&self.wide[..]) + self.digests.memory_bytes()
     }

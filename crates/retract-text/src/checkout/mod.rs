@@ -113,7 +113,7 @@ pub(crate) use view::View;
 pub(crate) use watch::{Trail, Watch};
 
 use crate::history::{Cuts, History};
-use crate::local::{Lv, Op, Slot, Slots};
+use crate::local::{ChainIx, Lv, Op, Slot, Slots};
 use crate::{Hunk, Size};
 
 #[derive(Clone, Debug, Default)]
@@ -186,6 +186,17 @@ impl Checkout {
         self.tree.fragments()
     }
 
+    /// See [`crate::warm`].
+    #[inline(always)]
+    pub fn warm(&self, chain: ChainIx) -> u32 {
+        self.standings.get(chain as usize).map_or(0, |standings| standings.warm() ^ self.tree.warm(chain))
+    }
+
+    #[inline(always)]
+    pub fn warm_for_change(&self) -> u32 {
+        self.tree.warm_root() ^ self.marks.warm() ^ self.pieces().map_or(0, pieces::Pieces::warm) ^ self.known
+    }
+
     pub fn has_guessed(&self) -> bool {
         self.guessed
     }
@@ -246,11 +257,4 @@ impl Checkout {
         };
         assert!(marked(&own) == marked(&fresh));
     }
-}
-
-/// Brings scattered values into the cache. Reads that wait for nothing else overlap, where the work that needs them
-/// would stall at each in turn.
-#[inline]
-fn fetch(values: impl Iterator<Item = u32>) {
-    std::hint::black_box(values.fold(0, |all, value| all ^ value));
 }

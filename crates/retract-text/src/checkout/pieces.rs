@@ -91,6 +91,13 @@ impl Pieces {
         pieces
     }
 
+    #[inline(always)]
+    pub fn warm(&self) -> u32 {
+        let piece = self.recent.0 as usize;
+        let sizes = [&self.sizes, &self.in_slots.0, &self.in_shown.0].map(|all| all[piece].chars);
+        sizes.into_iter().fold(self.ranks[piece], |all, size| all ^ size)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.sizes.len() * (size_of::<Slot>() + 3 * size_of::<Size>() + 2 * size_of::<u32>())
     }

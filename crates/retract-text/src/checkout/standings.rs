@@ -99,6 +99,11 @@ impl Standings {
         }
     }
 
+    #[inline(always)]
+    pub(super) fn warm(&self) -> u32 {
+        self.parts.last().map_or(self.cut, |part| part.seq)
+    }
+
     pub(super) fn shrink_to_fit(&mut self) {
         self.parts.shrink_to_fit();
     }

@@ -205,6 +205,19 @@ impl<'v> View<'v> {
         })
     }
 
+    /// The slot directly on one side of a point, if that is text which shows, in the same leaf, and no marker is passed.
+    #[inline]
+    pub(crate) fn shown_next_to(&self, Point { at, n }: Point, forward: bool) -> Option<Slot> {
+        let own = Some(self.tree.get(at)).filter(|own| own.form() != Form::Marker)?;
+        let (one, n) = match forward {
+            true if n < own.slots.end => (own, n),
+            false if n > own.slots.start => (own, n - 1),
+            true => self.tree.in_leaf_beside(at, true).map(|(_, one)| (one, one.slots.start))?,
+            false => self.tree.in_leaf_beside(at, false).map(|(_, one)| (one, one.slots.end - 1))?,
+        };
+        (one.visible() && one.form() == Form::Text).then_some(Slot { chain: one.slots.chain, n })
+    }
+
     /// The stretches from a point on, forwards or backwards.
     pub(crate) fn stretches(self, from: Point, forward: bool, set: &'v OpSet) -> impl Iterator<Item = Stretch> + 'v {
         let mut point = from;

@@ -1,10 +1,10 @@
 //! Records which slots appear and disappear, as patches for editors or as hunks for people.
 
-use super::fetch;
 use super::rearrange::Flip;
 use super::rewrites::Rewrites;
 use crate::history::History;
 use crate::local::Slots;
+use crate::warm::fetch;
 use crate::{Patch, Patches, Size};
 
 pub(crate) enum Watch<'a> {

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::Run;
 use super::chars::Chars;
 use super::graph::{Graph, Segment};
-use super::guide::Guide;
+use super::starts::Starts;
 use super::strokes::{Body, NO_SLOT, Row, SOFT_EFFECTS, Stroke, Strokes};
 use crate::local::{ChainIx, Effect, Link, Lv, Operation, Ops, Origins, RunIx, Slot, Slots, count_step};
 use crate::snug::Snug;
@@ -70,9 +70,9 @@ pub(crate) struct Chain {
     /// Old strokes are seldom looked at, so a chain that was loaded or closed holds them packed until they are.
     strokes: OnceLock<Strokes>,
     packed: Box<[u8]>,
-    /// Its segments in order: the first operation of each, and its index in the graph.
-    pub segments: SmallVec<[(u32, u32); 2]>,
-    segments_by_seq: Guide,
+    /// Its segments in order, by their indices in the graph.
+    pub segments: SmallVec<[u32; 4]>,
+    segments_by_seq: Starts,
     /// A bit for each operation from the first on, set if another releases it.
     released: EcoVec<u64>,
     /// No operation needs one of its own from this on, or yields to vetoes of that.
@@ -109,7 +109,7 @@ impl Chain {
             strokes: Strokes::default().into(),
             packed: Box::default(),
             segments: SmallVec::new(),
-            segments_by_seq: Guide::default(),
+            segments_by_seq: Starts::default(),
             released: EcoVec::new(),
             needed_before: 0,
             steady: (u32::MAX, 0),
@@ -121,8 +121,8 @@ impl Chain {
     #[inline]
     pub fn add_segment(&mut self, graph: &Graph, index: u32) {
         let Segment { seq, clock, .. } = graph.segments[index as usize];
-        self.segments.push((seq, index));
-        self.segments_by_seq.note_length(self.segments.len());
+        self.segments.push(index);
+        self.segments_by_seq.push(seq - self.first_seq);
         if self.steady.0 == u32::MAX || self.steady.1 != clock.wrapping_sub(seq) {
             self.steady = (seq, clock.wrapping_sub(seq));
         }
@@ -131,7 +131,18 @@ impl Chain {
     /// The index in the graph of an operation's segment.
     #[inline]
     pub fn segment_of(&self, seq: u32) -> u32 {
-        self.segments[self.segments_by_seq.find(&self.segments, |&(first, _)| first, seq)].1
+        self.segments[self.segments_by_seq.holding(seq - self.first_seq)]
+    }
+
+    /// See [`crate::warm`].
+    #[inline(always)]
+    pub fn warm(&self) -> u32 {
+        let of_strokes = |Strokes { list, effects, .. }: &Strokes| {
+            let ends = list.last().map_or(0, |it| it.seq) ^ u32::from(effects.last().is_some_and(|it| it.binds()));
+            ends ^ list.capacity() as u32
+        };
+        let last = self.text.len().checked_sub(1).map_or(0, |last| self.text.get(last).into());
+        self.strokes.get().map_or(0, of_strokes) ^ last ^ self.segments.last().map_or(0, |&it| it) ^ self.steady.0
     }
 
     pub fn note_released(&mut self, seq: u32) {
@@ -291,7 +302,7 @@ impl Chain {
             }
         };
         list.push_snug(Stroke { seq, n, body });
-        by_seq.note_length(list.len());
+        by_seq.push(seq - self.first_seq);
         by_char.note_length(list.len());
     }
 
@@ -300,7 +311,7 @@ impl Chain {
     fn find_stroke(&self, seq: u32) -> (&Strokes, usize) {
         count_step();
         let strokes = self.strokes();
-        (strokes, strokes.by_seq.find(&strokes.list, |stroke| stroke.seq, seq))
+        (strokes, strokes.by_seq.holding(seq - self.first_seq))
     }
 
     #[inline]

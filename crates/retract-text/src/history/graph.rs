@@ -56,6 +56,10 @@ impl Segment {
         self.is(Self::LEADS)
     }
 
+    pub fn floor(&self) -> Lv {
+        self.floor
+    }
+
     #[inline]
     pub fn op(&self, lv: Lv) -> Op {
         Op { chain: self.chain, seq: self.seq + (lv - self.lv) }
@@ -242,6 +246,13 @@ impl Graph {
             .enumerate()
             .filter(move |(index, segment)| !segment.is(Segment::LEADS) && !only_opens(*index));
         wide.map(|(_, segment)| segment.chain)
+    }
+
+    /// See [`crate::warm`].
+    #[inline(always)]
+    pub fn warm(&self) -> u32 {
+        let ends = [self.heads.last().copied(), self.unended.last().map(|&it| it as u32), self.lists.last_number()];
+        ends.into_iter().fold(self.segments.last().map_or(0, |it| it.lv), |all, end| all ^ end.unwrap_or(0))
     }
 
     pub fn memory_bytes(&self) -> usize {

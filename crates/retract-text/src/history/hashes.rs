@@ -48,6 +48,12 @@ impl Hashes {
         Self { recent_from: operations, sealed: operations, ..Self::default() }
     }
 
+    /// See [`crate::warm`].
+    #[inline(always)]
+    pub fn warm(&self) -> u32 {
+        self.recent.get(((self.sealed - self.recent_from) % BLOCK) as usize).map_or(0, |hash| hash[0].into())
+    }
+
     /// The changes whose hashes are kept for good.
     pub fn all_pinned(&self) -> impl Iterator<Item = Lv> {
         self.pinned.iter().flatten().map(|&(change, _)| change)

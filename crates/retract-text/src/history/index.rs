@@ -1,6 +1,5 @@
 //! Appends operations, and keeps the tables that lead from what they name back to them.
 
-use std::collections::BTreeSet;
 use std::ops::{Bound, RangeInclusive};
 
 use smallvec::SmallVec;
@@ -23,20 +22,17 @@ const RECENT_CHAINS: ChainIx = if cfg!(test) { 2 } else { 64 };
 
 static UNUSED: TargetUses = TargetUses { levels: SmallVec::new_const(), links: Vec::new() };
 
-fn paired_with(pairs: &BTreeSet<(Op, Op)>, op: Op) -> impl Iterator<Item = Op> {
-    let from = pairs.range((op, Op { chain: 0, seq: 0 })..);
-    from.take_while(move |(first, _)| *first == op).map(|&(_, second)| second)
-}
-
-fn start_bit(name: &str) -> Option<u64> {
+/// Two, so that it is rare for the few names that a document has to set those of another.
+fn start_bits(name: &str) -> Option<u64> {
     let &[a, b, c] = name.as_bytes().first_chunk()?;
-    Some(1 << (u32::from_le_bytes([a, b, c, 0]).wrapping_mul(0x9e37_79b9) >> 26))
+    let hash = u32::from_le_bytes([a, b, c, 0]).wrapping_mul(0x9e37_79b9);
+    Some(1 << (hash >> 26) | 1 << (hash >> 20 & 63))
 }
 
 impl History {
     /// The attributes whose names start with `prefix`, in name order, each with its place in the log.
     pub fn names_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, u32)> {
-        let may_be_any = start_bit(prefix).is_none_or(|bit| self.attribute_starts & bit != 0);
+        let may_be_any = start_bits(prefix).is_none_or(|bits| self.attribute_starts & bits == bits);
         let from =
             may_be_any.then(|| self.latest_attributes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)));
         let all = from.into_iter().flatten().map(|(name, &(_, index))| (name.as_str(), index));
@@ -90,17 +86,17 @@ impl History {
                 chain.needed_before = chain.needed_before.max(needed.seq + 1);
                 self.needed.insert((needed, op));
             }
-            Effect::Op(Link::Vetoes, vetoed) => _ = self.vetoed.insert((vetoed, op)),
+            Effect::Op(Link::Vetoes, vetoed) => self.vetoed.insert(vetoed, op),
             Effect::Op(Link::Release, released) => {
                 self.chains[released.chain as usize].note_released(released.seq);
-                self.released.insert((released, op));
+                self.released.insert(released, op);
             }
             Effect::Settles(index) => {
                 self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
             }
             Effect::Attribute(index) => {
                 let (rank, name) = ((self.clock(op), self.run_of(op.chain).id), &self.attributes[index as usize].0);
-                self.attribute_starts |= start_bit(name).unwrap_or(0);
+                self.attribute_starts |= start_bits(name).unwrap_or(0);
                 let winner = self.latest_attributes.entry(name.clone()).or_insert((rank, index));
                 if *winner != (rank, index) {
                     self.earlier_attributes.entry(name.clone()).or_default().push((*winner).min((rank, index)));
@@ -175,12 +171,12 @@ impl History {
     /// The operations that release one, whatever their standing.
     #[inline]
     pub fn releasing(&self, op: Op) -> impl Iterator<Item = Op> {
-        self.chain(op.chain).is_ever_released(op.seq).then(|| paired_with(&self.released, op)).into_iter().flatten()
+        self.chain(op.chain).is_ever_released(op.seq).then(|| self.released.with(op)).into_iter().flatten()
     }
 
     /// The same for those that veto it.
     pub fn vetoing(&self, op: Op) -> impl Iterator<Item = Op> {
-        paired_with(&self.vetoed, op)
+        self.vetoed.with(op)
     }
 
     /// The vetoes that an operation yields to, whatever their standing.

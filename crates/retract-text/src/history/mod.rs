@@ -11,6 +11,7 @@ mod index;
 mod levels;
 mod naming;
 mod outlook;
+mod pairs;
 mod relations;
 mod starts;
 pub(crate) mod strokes;
@@ -79,10 +80,12 @@ pub(crate) struct History {
     /// Pairs of an operation and one that needs it, or yields to its vetoes.
     needed: BTreeSet<(Op, Op)>,
     /// The same for one that releases it.
-    released: BTreeSet<(Op, Op)>,
+    released: pairs::Pairs,
     /// And for one that vetoes it.
-    vetoed: BTreeSet<(Op, Op)>,
+    vetoed: pairs::Pairs,
     weights: BTreeMap<Op, u32>,
+    /// No operation from here on has one of those.
+    pub weightless_from: Lv,
     long_edits: asides::LongEdits,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
@@ -94,7 +97,7 @@ pub(crate) struct History {
     settlements: BTreeMap<String, SmallVec<[Op; 1]>>,
     /// The winning write of each attribute: its Lamport time and run, and its place in the log.
     pub latest_attributes: BTreeMap<String, AttributeEntry>,
-    /// A bit for how each of those names starts. Every change asks for a few kinds that most documents lack.
+    /// Bits for how each of those names starts. Every change asks for a few kinds that most documents lack.
     attribute_starts: u64,
     /// The other writes, in the same way and in no order.
     pub earlier_attributes: BTreeMap<String, Vec<AttributeEntry>>,

@@ -1,8 +1,10 @@
 //! Tells in one step which of some consecutive ranges holds a number, by a bit for the start of each.
 
+use ecow::EcoVec;
+
 use crate::snug::Snug;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 #[repr(Rust, packed(4))]
 struct Word {
     bits: u64,
@@ -11,33 +13,33 @@ struct Word {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Starts {
-    /// Up to the start of the last range.
-    words: Vec<Word>,
-    count: u32,
+pub(crate) struct Starts {
+    earlier: EcoVec<Word>,
+    /// The one with the start of the last range. Most look-ups end in it.
+    last: Word,
 }
 
 impl Starts {
     /// Begins another range, after all the others. The first begins at zero.
     #[inline]
     pub fn push(&mut self, start: u32) {
-        let word = start as usize / 64;
-        if word >= self.words.len() {
-            self.words.make_room(word + 1 - self.words.len());
-            self.words.resize(word + 1, Word { bits: 0, before: self.count });
+        while self.earlier.len() < start as usize / 64 {
+            let next = Word { bits: 0, before: self.last.before + self.last.bits.count_ones() };
+            self.earlier.push_snug(std::mem::replace(&mut self.last, next));
         }
-        self.words[word].bits |= 1 << (start % 64);
-        self.count += 1;
+        self.last.bits |= 1 << (start % 64);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn holding(&self, number: u32) -> usize {
-        let up_to = |&Word { bits, before }| before + (bits << (63 - number % 64)).count_ones();
-        self.words.get(number as usize / 64).map_or(self.count, up_to) as usize - 1
+        let word = number as usize / 64;
+        let Word { bits, before } = *self.earlier.get(word).unwrap_or(&self.last);
+        let later = if word > self.earlier.len() { 0 } else { 63 - number % 64 };
+        (before + (bits << later).count_ones()) as usize - 1
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.words[..])
+        size_of_val(&self.earlier[..])
     }
 }
 

@@ -3,6 +3,7 @@
 use ecow::EcoVec;
 
 use super::guide::Guide;
+use super::starts::Starts;
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::local::{Aside, ChainIx, Effect, Link, Op, Payload, Slot, Slots};
@@ -85,8 +86,8 @@ impl Stroke {
 pub(crate) struct Strokes {
     pub list: EcoVec<Stroke>,
     pub effects: EcoVec<Effect>,
-    /// To `list`.
-    pub by_seq: Guide,
+    /// To `list`. The first counts from the chain's first operation.
+    pub by_seq: Starts,
     pub by_char: Guide,
 }
 
@@ -265,8 +266,12 @@ impl Strokes {
             strokes.list.push(Stroke { seq, n, body });
             (seq, n) = seq.checked_add(ops).zip(n.checked_add(chars)).ok_or(DAMAGED)?;
         }
+        if count == 0 || (seq, n) != end || !from.is_empty() {
+            return Err(DAMAGED);
+        }
         leave_room(&mut strokes.effects, 0);
-        if count > 0 && (seq, n) == end && from.is_empty() { Ok(strokes) } else { Err(DAMAGED) }
+        strokes.list.iter().for_each(|stroke| strokes.by_seq.push(stroke.seq - strokes.list[0].seq));
+        Ok(strokes)
     }
 
     /// A stroke, and how many operations and characters it holds.

@@ -117,10 +117,10 @@ impl History {
             let first_since = |chain: ChainIx| {
                 count_step();
                 let segments = &self.chain(chain).segments;
-                segments.get(segments.partition_point(|&(_, index)| (index as usize) < from))
+                segments.get(segments.partition_point(|&index| (index as usize) < from))
             };
             let firsts = (0..self.chains.len() as ChainIx).filter_map(first_since);
-            cuts.extend(firsts.map(|&(_, index)| first_of(index as usize)));
+            cuts.extend(firsts.map(|&index| first_of(index as usize)));
         }
         cuts
     }

@@ -20,6 +20,7 @@ impl History {
         chain.has_levels |= matches!(effect, Effect::Level { .. });
         if turned >= if chain.edits_text { LEAST } else { 1 } {
             chain.has_weights = true;
+            self.weightless_from = self.weightless_from.max(self.lv(op) + 1);
             let weight = self.weights.entry(op).or_default();
             *weight = weight.saturating_add(turned);
         }

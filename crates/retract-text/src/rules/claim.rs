@@ -327,6 +327,10 @@ impl Draft<'_> {
     pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
         let (before, mut ended, mut upheld) = (self.last(), OpList::new(), OpList::new());
         for mut claim in claims {
+            if claim.is_empty() {
+                ended.extend_from_slice(&claim.replaces);
+                continue;
+            }
             claim.yield_to_slip(self.sight());
             let replaced = std::mem::take(&mut claim.replaces);
             let mut known: OpList = replaced.iter().chain(&claim.settled).copied().collect();

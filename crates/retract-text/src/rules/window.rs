@@ -110,20 +110,25 @@ impl Window {
     pub fn read(&self, around: &RangeInclusive<usize>, shows: impl Fn(&Cell) -> bool) -> Reading {
         let (cells, mut reading) = (&self.cells, Reading::default());
         let end = (around.end() + 1).min(cells.len());
-        // Adds a cell if it shows, and says whether those beyond it have no say.
         let may_tie = |index: &usize| !cells[*index].char.is_alphabetic() && !cells[*index].char.is_whitespace();
-        let add = |index: usize, blanks: &mut u32, list: &mut Indices| {
-            shows(&cells[index]) && {
-                list.push(index);
-                *blanks += u32::from(cells[index].char.is_whitespace());
-                *blanks >= 2 && !list.iter().rev().take(VALUE_CONTEXT).any(may_tie)
+        // Adds the cells that show, until those beyond have no say.
+        let add = |indices: Range<usize>, forward: bool, list: &mut Indices| {
+            let mut blanks = 0;
+            for step in 0..indices.len() {
+                let index = if forward { indices.start + step } else { indices.end - 1 - step };
+                if shows(&cells[index]) {
+                    list.push(index);
+                    blanks += u32::from(cells[index].char.is_whitespace());
+                    if blanks >= 2 && !list.iter().rev().take(VALUE_CONTEXT).any(may_tie) {
+                        break;
+                    }
+                }
             }
         };
-        let (mut before, mut after) = (0, 0);
-        _ = (0..*around.start()).rev().any(|index| add(index, &mut before, &mut reading.cells));
+        add(0..*around.start(), false, &mut reading.cells);
         reading.cells.reverse();
         (*around.start()..end).filter(|&index| shows(&cells[index])).for_each(|index| reading.cells.push(index));
-        _ = (end..cells.len()).any(|index| add(index, &mut after, &mut reading.cells));
+        add(end..cells.len(), true, &mut reading.cells);
         // A hidden word that borders on what the window leaves out may be cut short, so it reads as a blank.
         reading.chars.extend(reading.cells.iter().map(|&at| if cells[at].is_cut { ' ' } else { cells[at].char }));
         if let Some(cell) = self.parted_at {

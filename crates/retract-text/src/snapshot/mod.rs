@@ -29,11 +29,11 @@ use crate::{Document, Error};
 
 const MAGIC: [u8; 4] = *b"RTXT";
 const FORMAT: u8 = 2;
-/// A short history is mostly its first text, which every snapshot compresses again. The quick level takes a quarter of the
-/// time for 6% more bytes.
+/// Every snapshot compresses the whole history again. The quick level takes a quarter of the time for 6% more bytes, and
+/// for the segments only 1% more.
 const QUICK_LEVEL: i32 = 3;
 const THOROUGH_LEVEL: i32 = 6;
-const THOROUGH_FROM_OPERATIONS: u64 = 20_000;
+const THOROUGH_FROM_OPERATIONS: u64 = 100_000;
 /// A column that claims to be larger than so many times its frame gets its memory only as the bytes really come.
 const LIKELY_RATIO: usize = 64;
 const MOST_COLUMN_BYTES: u64 = 1 << 30;
@@ -113,17 +113,21 @@ impl Document {
         let level = if self.operations() < THOROUGH_FROM_OPERATIONS { QUICK_LEVEL } else { THOROUGH_LEVEL };
         let mut compressor = zstd::bulk::Compressor::new(level).expect("the level is valid");
         compressor.include_checksum(true).expect("zstd has checksums");
-        let mut compress = |column: &[u8]| compressor.compress(column).expect("compressing in memory cannot fail");
+        let mut compress = |name: &str, column: &[u8]| {
+            let level = if matches!(name, "hashes" | "segments") { QUICK_LEVEL } else { level };
+            compressor.set_compression_level(level).expect("the level is valid");
+            compressor.compress(column).expect("compressing in memory cannot fail")
+        };
         let (mut spilt_bytes, mut spilt) = (0, Vec::new());
         let mut columns = save::columns(self, |text| {
             spilt_bytes += text.len();
-            spilt.push(compress(text).into_boxed_slice());
+            spilt.push(compress("text", text).into_boxed_slice());
             text.clear();
         });
         for (name, column) in columns.each() {
             let (before, mut frames) =
                 if name == "text" { (spilt_bytes, std::mem::take(&mut spilt)) } else { (0, Vec::new()) };
-            frames.push(compress(column).into());
+            frames.push(compress(name, column).into());
             let stored_bytes = frames.iter().map(|frame| frame.len()).sum::<usize>();
             out.bytes(name.as_bytes());
             out.varint((before + column.len()) as u64);

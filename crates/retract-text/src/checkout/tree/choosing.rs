@@ -5,8 +5,9 @@ use smallvec::SmallVec;
 
 use super::{Cursor, LEAF, Leaf, NONE, Tree};
 use crate::Size;
-use crate::checkout::{Fragment, fetch};
+use crate::checkout::Fragment;
 use crate::local::{Slots, count_step};
+use crate::warm::fetch;
 
 impl Tree {
     /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.

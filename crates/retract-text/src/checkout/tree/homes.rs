@@ -56,6 +56,13 @@ impl Homes {
         homes
     }
 
+    /// The leaf of a chain's last slot, and a value from the end of its list.
+    #[inline(always)]
+    pub fn warm(&self, chain: u32) -> (u32, u32) {
+        let ChainHomes { leaves, last, .. } = &self.chains[chain as usize];
+        (*last, if let Leaves::Few(list) = leaves { list.last().map_or(0, |it| it.0) } else { 0 })
+    }
+
     pub fn add_chain(&mut self) {
         self.chains.push_snug(ChainHomes::new(&[], 0));
     }

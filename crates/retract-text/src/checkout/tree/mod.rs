@@ -5,6 +5,7 @@ mod choosing;
 mod homes;
 mod markers;
 mod packed;
+mod seeking;
 mod skipping;
 
 use std::borrow::Cow;
@@ -14,6 +15,7 @@ use ecow::EcoVec;
 use homes::Homes;
 pub(super) use markers::count_markers;
 use packed::PackedLeaves;
+use seeking::Sought;
 use skipping::Stops;
 
 use super::{Form, Fragment};
@@ -66,6 +68,11 @@ struct Inner {
 }
 
 impl Inner {
+    #[inline(always)]
+    fn warm(&self) -> u32 {
+        self.sizes[0].chars ^ self.sizes[FAN / 2].chars ^ self.children[0] ^ self.up.rank
+    }
+
     fn new(above_leaves: bool) -> Self {
         let up = Up { parent: NONE, rank: 0 };
         Self {
@@ -101,6 +108,7 @@ pub(crate) struct Tree {
     hint: Cursor,
     /// A fragment whose position is known, because the text has only changed after its start since it was asked for.
     known: Option<(Cursor, Size)>,
+    sought: Sought,
 }
 
 impl Default for Tree {
@@ -117,9 +125,22 @@ impl Default for Tree {
             prev: NONE,
             next: NONE,
         };
-        let (packed, size, homes, hint, known, markers_before) = Default::default();
+        let (packed, size, homes, hint, known, sought, markers_before) = Default::default();
         let (leaves, inners) = (vec![leaf], vec![root]);
-        Self { leaves, packed, inners, root: 0, last_leaf: 0, size, homes, mixed: false, markers_before, hint, known }
+        Self {
+            leaves,
+            packed,
+            inners,
+            root: 0,
+            last_leaf: 0,
+            size,
+            homes,
+            mixed: false,
+            markers_before,
+            hint,
+            known,
+            sought,
+        }
     }
 }
 
@@ -250,7 +271,7 @@ impl Tree {
             |&(at, before): &(Cursor, Size)| offset.wrapping_sub(before.get(unit)) < self.get(at).size().get(unit);
         match &self.known {
             Some(known) if holds(known) => *known,
-            _ => self.descend(offset, unit),
+            _ => self.search(offset, unit),
         }
     }
 
@@ -395,6 +416,24 @@ impl Tree {
         self.leaf_mut(at.leaf).make_mut()[at.index as usize].set(Fragment::HAS_RIGHT, true);
     }
 
+    /// See [`crate::warm`].
+    #[inline(always)]
+    pub fn warm(&self, chain: u32) -> u32 {
+        let (leaf, listed) = self.homes.warm(chain);
+        let Some(Leaf { fragments, up, .. }) = self.leaves.get(leaf as usize) else { return 0 };
+        let (parent, last) = (&self.inners[up.parent as usize], fragments.len().wrapping_sub(1));
+        let line = |line: usize| fragments.get(last.min(4 * line)).map_or(0, |one| one.meta);
+        let own = (0..=LEAF / 4).fold(listed ^ fragments.capacity() as u32, |all, index| all ^ line(index));
+        let markers = self.markers_before.get(leaf as usize).map_or(0, |&count| count);
+        own ^ markers ^ parent.warm() ^ self.inners.get(parent.up.parent as usize).map_or(0, Inner::warm)
+    }
+
+    #[inline(always)]
+    pub fn warm_root(&self) -> u32 {
+        let hinted = self.leaves[self.hint.leaf as usize].fragments.get(self.hint.index as usize);
+        self.inners[self.root as usize].warm() ^ hinted.map_or(0, |one| one.meta)
+    }
+
     pub fn add_chain(&mut self) {
         self.homes.add_chain();
     }
@@ -430,7 +469,7 @@ impl Tree {
     /// Splits the leaf if it overflows.
     #[inline(always)]
     fn settle(&mut self, at: Cursor) {
-        self.hint = at;
+        (self.hint, self.sought) = (at, Sought::default());
         self.known = self.known.filter(|(known, _)| known.leaf == at.leaf && known.index <= at.index);
         if self.leaves[at.leaf as usize].fragments.len() > LEAF {
             self.split_leaf(at);

@@ -32,6 +32,9 @@ impl View<'_> {
     /// The characters before which some operations, which others had not seen, may have left a line end hidden, or a line empty.
     pub(crate) fn joints_near(self, ops: Ops) -> Vec<Slot> {
         let (history, size, none) = (self.history, self.size().chars, OpSet::EMPTY);
+        if self.are_keys_amid_line(ops) {
+            return Vec::new();
+        }
         let has_end = |slots: Slots| slots.each().take(MOST_CELLS).any(|slot| is_line_end(history.char(slot)));
         let stretches = self.touched_by(ops).into_iter().flat_map(|slots| self.stretches_in(slots, &none));
         let mut stretches = stretches.filter(|it| !self.is_amid_line(it)).peekable();
@@ -75,6 +78,16 @@ impl View<'_> {
         joints
     }
 
+    /// Whether some operations of a run of edits have only added to one row of text, plainly amid a line.
+    fn are_keys_amid_line(self, ops: Ops) -> bool {
+        let (chain, mut only_adds) = (self.history.chain(ops.chain), true);
+        let written = chain.each_effect_and_written(ops.start..ops.end, |_, effect| {
+            only_adds &= !matches!(effect, Effect::Delete(_) | Effect::Level { .. } | Effect::Target(..));
+        });
+        let none = OpSet::EMPTY;
+        chain.edits_text && only_adds && self.stretches_in(written, &none).all(|it| self.is_amid_line(&it))
+    }
+
     /// Whether a stretch plainly has words on both sides, and no line end between those, hidden or not. Most keys do.
     fn is_amid_line(self, stretch: &Stretch) -> bool {
         let (history, none) = (self.history, OpSet::EMPTY);
@@ -89,7 +102,13 @@ impl View<'_> {
                 _ => slots.rev().find_map(decides).map(|c| !is_line_end(c)),
             }
         };
-        let has_word = |from, forward| {
+        let has_word = |from: Point, forward| {
+            // The letter beside it is mostly of the same fragment, or else of the next.
+            if let Some(slot) = self.shown_next_to(from, forward)
+                && history.char(slot).is_alphanumeric()
+            {
+                return true;
+            }
             let mut near = self.stretches(from, forward, &none).take(STRETCHES_OF_ROW);
             near.find_map(|one| verdict(&one, one.visible, forward)) == Some(true)
         };
