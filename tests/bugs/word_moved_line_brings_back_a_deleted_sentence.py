@@ -3,8 +3,6 @@
 The agent sends the whole text at its base. With `--control` it moves nothing, and only rewords another sentence.
 """
 
-# open: moved-line
-
 import sys
 
 from _peers import end, ok, token

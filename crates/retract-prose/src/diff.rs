@@ -25,6 +25,15 @@ pub enum Difference {
 }
 
 impl Difference {
+    /// The same step in a text that begins earlier or later.
+    pub(crate) fn with_offsets(self, offset: impl Fn(usize) -> usize) -> Self {
+        match self {
+            Self::Splice(it) => Self::Splice(Splice { at: offset(it.at), ..it }),
+            Self::Restyle(it) => Self::Restyle(Splice { at: offset(it.at), ..it }),
+            Self::Move { at, len, to } => Self::Move { at: offset(at), len, to: offset(to) },
+        }
+    }
+
     /// Where the character at an offset is after this step, unless it was deleted.
     pub fn follow(&self, at: usize) -> Option<usize> {
         match *self {

@@ -1,6 +1,6 @@
 //! A rewrite of a Word document leaves each line in its cell, and each clause its number.
 
-use retract_prose::{Difference, Mark, Note, Page, Restated};
+use retract_prose::{Difference, LookError, Mark, Note, Page, Restated, RewriteError};
 
 /// Each line has a look of its own, by which its mark is known again. Spaces before a number give its level.
 fn page(lines: &[(&str, u32, Option<&str>)]) -> Page {
@@ -162,4 +162,79 @@ fn sentences_in_any_order_are_moved_with_their_own_references() {
             |step: &Difference| matches!(step, Difference::Splice(it) if it.insert.contains(char::is_alphabetic));
         assert!(!steps.iter().any(retypes), "seed {seed}: {new:?} by {steps:?}");
     }
+}
+
+#[test]
+fn no_sentence_is_typed_anew_however_the_lines_are_cut() {
+    let all = [
+        "Notices must be in writing.",
+        "Taxes are charged in addition.",
+        "Interest accrues at 4 percent a year.",
+        "Each party keeps its own records.",
+        "The Seller shall bear the risk until delivery.",
+        "The Seller shall pay within 30 days of receipt.",
+        "No waiver is implied by delay.",
+        "Disputes go to the courts of London.",
+    ];
+    for seed in 0..3_000 {
+        let (mut rng, is_word) = (fastrand::Rng::with_seed(seed), seed % 2 == 0);
+        let lay_out = |sentences: &[&str], rng: &mut fastrand::Rng| {
+            let gaps = [" ", if is_word { "\n" } else { "\n\n" }];
+            String::from_iter(sentences.iter().flat_map(|it| [it, gaps[rng.usize(..2)]])).trim_end().to_owned() + "\n"
+        };
+        let (old, mut order) = (lay_out(&all, &mut rng), all.to_vec());
+        for _ in 0..rng.usize(1..4) {
+            let moved = order.remove(rng.usize(..all.len()));
+            order.insert(rng.usize(..all.len()), moved);
+        }
+        order.truncate(all.len() - rng.usize(..2));
+        let new = lay_out(&order, &mut rng).replace(" 4 ", if rng.bool() { " 5 " } else { " 4 " });
+        let page = match is_word {
+            true => page(&Vec::from_iter(old.lines().map(|it| (it, 0, None)))),
+            false => Page::from(&old),
+        };
+        let steps = page.rewrite(&new, &[]).unwrap().steps;
+        assert_eq!(page.after(&steps).text, new, "seed {seed}");
+        // A line of one sentence that is moved and reworded is written anew.
+        let is_alone = |text: &str, figure| text.lines().any(|it| it == all[2].replace('4', figure));
+        let moving = all.iter().filter(|&&it| it != all[2] || !is_alone(&old, "4") || !is_alone(&new, "5"));
+        for part in moving.flat_map(|it| it.split(" 4 ")) {
+            let (was, Some(now)) = (old.find(part).unwrap(), new.find(part)) else { continue };
+            let follow = |at: usize| steps.iter().try_fold(was + at, |at, step| step.follow(at));
+            let stays = (0..part.trim_end_matches('.').len()).all(|at| follow(at) == Some(now + at));
+            assert!(stays, "seed {seed}: {part:?} from {old:?} to {new:?} by {steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_plain_text_that_could_drop_either_reference_is_refused() {
+    let page = |text: &str, shown: [&str; 2]| {
+        let objects = text.chars().zip(0..).filter(|it| it.0 == '\u{fffc}').zip(shown);
+        Page::of_word(text.into(), objects.map(|((_, at), shown)| (at, Note::Object(shown.into()))).collect())
+    };
+    for gap in [" ", "\n"] {
+        let cites = format!("Fees are due under \u{fffc}.{gap}");
+        let (old, new) = (format!("Pay now.{gap}{cites}{cites}Add tax.\n"), format!("Pay now.{gap}{cites}Add tax.\n"));
+        let refusal = page(&old, ["2", "3"]).rewrite(&new, &[]).err();
+        assert_eq!(refusal, Some(RewriteError::Look(LookError::WhichObject)));
+        assert!(page(&old, ["2", "2"]).rewrite(&new, &[]).is_ok());
+
+        // A view says which, and so does a sentence between them.
+        let apart = format!("{cites}Pay now.{gap}{cites}Add tax.\n");
+        for (old, written) in [(&old, new.replace('\u{fffc}', "3")), (&apart, new.clone())] {
+            let steps = page(old, ["2", "3"]).rewrite(&written, &[]).unwrap().steps;
+            let second = old[..old.rfind('\u{fffc}').unwrap()].chars().count();
+            assert_eq!(steps.iter().try_fold(second, |at, step| step.follow(at)), new.find('\u{fffc}'));
+        }
+    }
+}
+
+#[test]
+#[should_panic = "it is typed anew"]
+fn a_line_of_one_sentence_that_is_moved_and_reworded_keeps_its_words() {
+    let [moved, rest] = ["Interest accrues at 4 percent a year.\n", "Notices must be in writing.\nTaxes are extra.\n"];
+    let steps =
+        Page::from([moved, rest].concat()).rewrite(&[rest, &moved.replace('4', "5")].concat(), &[]).unwrap().steps;
+    assert_eq!(steps.iter().try_fold(0, |at, step| step.follow(at)), Some(rest.len()), "it is typed anew");
 }

@@ -5,6 +5,7 @@ mod clauses;
 mod hunks;
 mod matching;
 mod moves;
+mod retyped;
 mod sentences;
 mod style;
 mod tokens;
@@ -15,6 +16,7 @@ use std::ops::Range;
 pub(crate) use align::{longest_rising, origins};
 pub(crate) use hunks::Hunk;
 use hunks::OnStyle;
+pub(crate) use retyped::{first_in_order, with_sentences_moved};
 pub(crate) use style::{line_ends, plain, with_line_ends, with_quotes};
 use tokens::Tokens;
 pub(crate) use tokens::mix;
@@ -43,8 +45,9 @@ pub enum Styles {
 /// The steps from `old` to `new`, which leave all that is the same with its author.
 ///
 /// Moves come first, after a line end for a last line that lacks one. They are whole lines that are the same but for
-/// their clause numbers, and at most 1,000. With [`Styles::Keep`], as many more take sentences and their spaces. Splices follow in document order. Each is whole values, a new or deleted
-/// clause is whole lines, a new or deleted sentence is whole, and a changed clause number is a splice of its own.
+/// their clause numbers, and at most 1,000. With [`Styles::Keep`] one of several sentences may be reworded too, and more moves take sentences.
+/// Splices follow in document order. Each is whole values, a new or deleted clause is whole lines, a new or deleted
+/// sentence is whole, and a changed clause number is a splice of its own.
 ///
 /// The result depends on nothing but the arguments, and the time is near-linear in the lines that differ.
 ///
@@ -174,7 +177,11 @@ impl<'a> Passage<'a> {
         if styles == Styles::Keep && span.bytes != (0..self.text.len()) {
             keep_inside(self.text, span, &mut steps);
         }
-        steps
+        // A Word document's steps are not yet those that its paragraphs need.
+        match styles == Styles::Keep && !self.is_word {
+            true => with_sentences_moved(&self.text[self.bytes.clone()], self.at, steps),
+            false => steps,
+        }
     }
 
     fn differences(&self, styles: Styles) -> Vec<Difference> {
@@ -208,23 +215,18 @@ impl<'a> Passage<'a> {
         let goes_on = |next: Option<char>| next.is_some_and(|c| !is_line_end(c));
         let (before, after) = (&self.text[..bytes.start + lead], &self.text[bytes.end - trail..]);
         let partial = [goes_on(before.chars().next_back()), goes_on(after.chars().next())];
-        let moves = if may_move { moves::find(&old, &new, partial, self.is_word) } else { Vec::new() };
+        let is_rewrite = on_style == OnStyle::Ignore;
+        let moves = if may_move { moves::find(&old, &new, partial, self.is_word, is_rewrite) } else { Vec::new() };
 
         let (mut steps, arranged) = arrange(&old, moves, on_style);
         let old = arranged.as_deref().map_or(old, Tokens::new);
-        let moves = if on_style == OnStyle::Ignore { sentences::find(&old, &new) } else { Vec::new() };
+        let moves = if is_rewrite { sentences::find(&old, &new) } else { Vec::new() };
         let shifts = Vec::from_iter(moves::steps(old.text, &moves).into_iter().map(moved));
         let shifted = (!shifts.is_empty()).then(|| apply(old.text, &shifts));
         let old = shifted.as_deref().map_or(old, Tokens::new);
         steps.extend(shifts);
-        for step in &mut steps {
-            match step {
-                Difference::Splice(splice) | Difference::Restyle(splice) => splice.at += at,
-                Difference::Move { at: from, to, .. } => (*from, *to) = (*from + at, *to + at),
-            }
-        }
-        steps.extend(in_characters(hunks::between(&old, &new, on_style, partial[1]), old.text, new.text, at));
-        steps
+        let splices = in_characters(hunks::between(&old, &new, on_style, partial[1]), old.text, new.text, at);
+        steps.into_iter().map(|step| step.with_offsets(|own| own + at)).chain(splices).collect()
     }
 }
 

@@ -17,6 +17,8 @@ use crate::words::is_line_end;
 pub(super) const MOST_MOVES: usize = 1000;
 /// How many values at either end of a changed line are looked for in the other text.
 const LIKENESS: usize = 3;
+/// In values.
+const LONGEST_TITLE: usize = 2;
 
 /// The bytes `lines` of the old text go to the byte `to`.
 pub(super) struct Move {
@@ -25,7 +27,8 @@ pub(super) struct Move {
 }
 
 /// The moves, in the order of the new text. `partial` says whether the first and last lines go on outside the texts.
-pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2], is_word: bool) -> Vec<Move> {
+/// Some that differ in a few words are [moved](moving) too `if_reworded`.
+pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2], is_word: bool, if_reworded: bool) -> Vec<Move> {
     let whole = |text: &Tokens| {
         let mut lines = text.units(text.all(), Grain::Line);
         let is_open = |gap| partial[gap] && !text.text[text.gap(gap * text.all().end)].contains(is_line_end);
@@ -36,7 +39,12 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2], is_word: bool
     let mut same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
     same.extend(renumbered((old, &old_lines), (new, &new_lines), &same));
     same.sort_by_key(|&(_, y)| y);
-    let staying = staying(&same, &changed((old, &old_lines), (new, &new_lines), &same));
+    let changed = changed((old, &old_lines), (new, &new_lines), &same);
+    let staying = staying(&same, &changed);
+    if if_reworded {
+        same.extend(moving((old, &old_lines), (new, &new_lines), [&same, &changed, &staying]));
+        same.sort_by_key(|&(_, y)| y);
+    }
     let start = |line: usize| line_start(old, old_lines.get(line).map_or(end, |line| line.start));
     let blocks = blocks(&same, &staying, old_lines.len()).into_iter();
     let has_words =
@@ -148,7 +156,40 @@ pub(super) fn changed(old: Lines, new: Lines, same: &[Point]) -> Vec<Point> {
     pairs
 }
 
-/// The pairs of lines that stay where they are. A changed line counts for more, since it cannot be moved.
+/// The `changed` lines that move. None lands beside a line that goes, since one splice could then span both, and neither
+/// clause could be taken back alone.
+fn moving(old: Lines, new: Lines, [same, changed, staying]: [&[Point]; 3]) -> Vec<Point> {
+    let going = free(old, new, &[same, changed].concat()).0;
+    let going = Vec::from_iter((0..going.len()).filter(|&line| going[line]));
+    let moves = |&(x, y): &Point| {
+        let (above, below) = staying.split_at(staying.partition_point(|it| it.1 < y));
+        let place = above.last().map_or(0, |it| it.0)..below.first().map_or(usize::MAX, |it| it.0);
+        below.first() != Some(&(x, y))
+            && going.get(going.partition_point(|&it| it < place.start)).is_none_or(|it| !place.contains(it))
+            && has_sentences(old.0, &old.1[x])
+            && are_alike((old.0, &old.1[x]), (new.0, &new.1[y]))
+    };
+    changed.iter().copied().filter(moves).collect()
+}
+
+/// Whether some tokens are more than a title.
+pub(super) fn is_long(text: &Tokens, sentence: &Range<usize>) -> bool {
+    text.values(sentence.clone()).nth(LONGEST_TITLE).is_some()
+}
+
+/// Whether a line has several such sentences. One that has not, and is reworded, may as well be another line.
+fn has_sentences(text: &Tokens, line: &Range<usize>) -> bool {
+    text.units(line.clone(), Grain::Sentence).iter().filter(|it| is_long(text, it)).nth(1).is_some()
+}
+
+/// Whether two lines or sentences share over two thirds of their values.
+pub(super) fn are_alike(old: (&Tokens, &Range<usize>), new: (&Tokens, &Range<usize>)) -> bool {
+    let [old, new] =
+        [old, new].map(|(text, own)| Vec::from_iter(text.values(own.clone()).map(|it| text.tokens[it].key)));
+    3 * align(&old, &new).iter().map(|it| it.len).sum::<usize>() > 2 * old.len().max(new.len())
+}
+
+/// The pairs of lines that stay where they are. A changed line counts for more, since it cannot always be moved.
 fn staying(same: &[Point], changed: &[Point]) -> Vec<Point> {
     let votes = |pairs: &[Point], weight: usize| -> Vec<Point> {
         pairs.iter().flat_map(|&(x, y)| (0..weight).map(move |vote| (3 * x + vote, y))).collect()

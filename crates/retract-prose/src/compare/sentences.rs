@@ -1,14 +1,15 @@
 //! Finds the sentences that have changed places, and moves each with one space. One that was deleted and typed anew would
 //! lose its formats, and what others have done to it meanwhile.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::align::{Point, align, longest_rising, pair};
-use super::moves::{MOST_MOVES, Move, changed};
-use super::tokens::{Kind, Tokens};
+use super::align::{Point, longest_rising, pair};
+use super::moves::{MOST_MOVES, Move, are_alike, changed, is_long};
+use super::tokens::Tokens;
 use crate::{Grain, holds_sentence};
 
 const FEWEST_LETTERS: usize = 3;
@@ -47,9 +48,8 @@ impl<'a> Sentences<'a> {
         self.lines.partition_point(|&it| it < line)..self.lines.partition_point(|&it| it <= line)
     }
 
-    fn values(&self, sentence: usize) -> Vec<u64> {
-        let tokens = &self.text.tokens[self.all[sentence].clone()];
-        tokens.iter().filter(|it| it.kind == Kind::Value).map(|it| it.key).collect()
+    fn has_company(&self, sentence: usize) -> bool {
+        self.line_of(sentence).any(|other| other != sentence && is_long(self.text, &self.all[other]))
     }
 
     fn is_whole(&self, sentence: usize) -> bool {
@@ -57,21 +57,40 @@ impl<'a> Sentences<'a> {
     }
 }
 
-/// The moves within and between lines that both texts have, in the order of the new text. There are none unless
-/// some sentences have crossed, since a line end may as well have moved.
-pub(super) fn find(old: &Tokens, new: &Tokens) -> Vec<Move> {
-    let (old, new) = (Sentences::new(old), Sentences::new(new));
-    let mut pairs = pair(&old.text.keys(&old.all), &new.text.keys(&new.all));
-    pairs.sort_by_key(|&(_, y)| y);
+/// The sentences that are the same or reworded, in the order of the new text. There are none unless some have crossed,
+/// since a line end may as well have moved.
+fn crossed(old: &Sentences, new: &Sentences) -> Vec<Point> {
+    let pairs = pair(&old.text.keys(&old.all), &new.text.keys(&new.all));
     let reworded = changed((old.text, &old.all), (new.text, &new.all), &pairs);
     if merged(&pairs, &reworded).is_sorted() {
         return Vec::new();
     }
-    let is_alike = |&(x, y): &Point| {
-        let (old, new) = (old.values(x), new.values(y));
-        3 * align(&old, &new).iter().map(|it| it.len).sum::<usize>() > 2 * old.len().max(new.len())
+    let is_alike = |&(x, y): &Point| are_alike((old.text, &old.all[x]), (new.text, &new.all[y]));
+    merged(&pairs, &Vec::from_iter(reworded.into_iter().filter(is_alike)))
+}
+
+/// The old and the new bytes of those that are whole sentences. A reworded one that is all of its line may be another line.
+/// `unmoved` is the old text before any moves.
+pub(super) fn pairs(unmoved: &str, old: &Tokens, new: &Tokens) -> Vec<[Range<usize>; 2]> {
+    let (old, new) = (Sentences::new(old), Sentences::new(new));
+    let in_company = LazyCell::new(|| {
+        let text = Tokens::new(unmoved);
+        let own = Sentences::new(&text);
+        FxHashSet::from_iter((0..own.all.len()).filter(|&it| own.has_company(it)).map(|it| text.key(&own.all[it])))
+    });
+    let is_sure = |&(x, y): &Point| {
+        let key = old.text.key(&old.all[x]);
+        old.is_whole(x)
+            && is_long(old.text, &old.all[x])
+            && (key == new.text.key(&new.all[y]) || new.has_company(y) || in_company.contains(&key))
     };
-    let pairs = merged(&pairs, &Vec::from_iter(reworded.into_iter().filter(is_alike)));
+    crossed(&old, &new).into_iter().filter(is_sure).map(|(x, y)| [old.bytes(x), new.bytes(y)]).collect()
+}
+
+/// The moves within and between lines that both texts have, in the order of the new text.
+pub(super) fn find(old: &Tokens, new: &Tokens) -> Vec<Move> {
+    let (old, new) = (Sentences::new(old), Sentences::new(new));
+    let pairs = crossed(&old, &new);
 
     // Each line stays, and so only a sentence that is in the same line as before can.
     let mut lines = Vec::from_iter(pairs.iter().map(|&(x, y)| (old.lines[x], new.lines[y])));

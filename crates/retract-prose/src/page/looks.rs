@@ -47,6 +47,10 @@ pub enum LookError {
         "this would type hidden, struck, raised or lowered words anew as plain ones; move them with a move, or change the words around them by quote"
     )]
     Retyped,
+    #[error(
+        "the plain text does not say which of two objects goes, since they stand among the same words; make this edit from the `numbered` view"
+    )]
+    WhichObject,
 }
 
 /// Some characters that have any format.

@@ -34,7 +34,7 @@ use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Matches, QuoteError, RelocateError, RewriteError, Side, Span, Styles};
 
 /// Stands in a Word document's text for anything that is not words.
-const OBJECT: char = '\u{fffc}';
+pub(crate) const OBJECT: char = '\u{fffc}';
 
 /// What a character of a Word document stands for.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::objects::{named, with_names};
 use super::{Note, OBJECT, Page};
-use crate::compare::compare_paragraphs_in;
+use crate::compare::{compare_paragraphs_in, first_in_order};
 use crate::{Difference, Span, Splice, apply, diff};
 
 impl Page {
@@ -22,6 +22,25 @@ impl Page {
     pub(super) fn seen(&self, span: &Span) -> String {
         let shown = self.text[span.bytes.clone()].split(OBJECT).zip(self.shown_in(span).into_iter().chain([""]));
         shown.flat_map(|(words, shown)| [words, shown]).collect()
+    }
+
+    /// Whether a deletion a little earlier or later in a stretch would leave the same text, with an object that shows other words.
+    pub(super) fn could_drop_another_object(&self, span: &Span, steps: &[Difference]) -> bool {
+        let (first, mut growth) = (first_in_order(steps), 0usize);
+        let arranged = (first > 0).then(|| self.after(&steps[..first]));
+        let page = arranged.as_ref().unwrap_or(self);
+        let rest = self.text.chars().count() - span.chars.end;
+        let mut chars = Vec::from_iter(page.text.chars());
+        chars.truncate(chars.len().saturating_sub(rest));
+        let shown = |at: usize| page.notes_in(at..at + 1).first().map(|it| &it.1);
+        steps[first..].iter().any(|step| {
+            let Difference::Splice(Splice { at, delete, insert }) = step else { return false };
+            let start = at.wrapping_sub(growth);
+            growth = growth.wrapping_add(insert.chars().count()).wrapping_sub(*delete);
+            let repeats = |&at: &usize| chars.get(at + delete).is_some_and(|&c| c == chars[at]);
+            let mut passed = (span.chars.start..start).rev().take_while(repeats).chain((start..).take_while(repeats));
+            *delete > 0 && insert.is_empty() && passed.any(|at| chars[at] == OBJECT && shown(at) != shown(at + delete))
+        })
     }
 
     /// A writer who has not `seen_objects` as U+FFFC knows nothing of those that show nothing, so they stay.

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::looks::{Look, LookError, Restated, Wanted};
 use super::{Modelled, Note, OBJECT, Page};
+use crate::compare::with_sentences_moved;
 use crate::span::Ruler;
 use crate::{Difference, Excerpt, Span, Splice, apply};
 
@@ -104,8 +105,14 @@ impl Page {
     ) -> Result<Restated, E> {
         let (words, finder) =
             (self.with_tokens(new, quote.unwrap_or_default()), quote.and_then(|it| self.twin_for(it)));
+        let dressed = |steps: Vec<Difference>, wanted| {
+            if new.contains(OBJECT) && self.could_drop_another_object(span, &steps) {
+                return Err(LookError::WhichObject);
+            }
+            self.dressed(with_sentences_moved(&self.text, 0, steps).into(), &wanted)
+        };
         if words == new && finder.is_none() {
-            return Ok(self.dressed(restate(self, span, new)?.into(), &Wanted::default())?);
+            return Ok(dressed(restate(self, span, new)?, Wanted::default())?);
         }
         // Only a writer who repeats some of the old signs has seen them, and means anything by leaving one out.
         if finder.is_some() || quote.is_none() && !new.contains(OBJECT) {
@@ -119,12 +126,12 @@ impl Page {
             {
                 let looks = looks_in(&apply(&twin.page.text, &steps));
                 let seen = span.chars.start..(span.chars.end + looks.len()).saturating_sub(self.text.chars().count());
-                return Ok(self.dressed(twin.own_steps(steps).into(), &Wanted { looks, seen })?);
+                return Ok(dressed(twin.own_steps(steps), Wanted { looks, seen })?);
             }
         }
         let steps = restate(self, span, &words)?;
         let looks = looks_in(&apply(&self.text, &steps));
-        Ok(self.dressed(self.twin(&[], true).own_steps(steps).into(), &Wanted { looks, seen: 0..0 })?)
+        Ok(dressed(self.twin(&[], true).own_steps(steps), Wanted { looks, seen: 0..0 })?)
     }
 
     /// The same for an insertion that has tokens, and its models. Those are still offsets into this page.
