@@ -1,8 +1,6 @@
 """`retract export DOC out.txt` of a Word contract writes no clause numbers, and U+FFFC for each cross-reference. It exits with 0
 and says nothing of that. In the control the numbers are typed."""
 
-# open: word-export-as-text-drops-numbers-and-references-unsaid
-
 import subprocess
 import sys
 from pathlib import Path

@@ -234,7 +234,10 @@ impl Action for Export {
         if let Some(ending) = other_format(&self.file) {
             bail!("cannot write a .{ending} file: give it a name that ends in .txt, .md or .docx");
         }
-        let mut doc = self.source.read(context, None).await?;
+        // Only a view has a Word document's numbers and references. That of any other is its text.
+        let is_markdown = self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case("md"));
+        let view = if is_markdown { api::View::Markdown } else { api::View::Numbered };
+        let mut doc = self.source.read(context, Some(view)).await?;
         let text = std::mem::take(&mut doc.text);
         if self.file == Path::new("-") {
             ensure!(!std::io::stdout().is_terminal(), "exact bytes could upset the terminal; use `retract print`");
