@@ -4,8 +4,6 @@ A thread must stay on the longer piece, and is `detached` only while none of its
 comment, are looked at. With `--control`, the comment is made before the move and the moved sentence stays.
 """
 
-# open: record-comment-leaves-its-words-after-a-move
-
 import sys
 
 from _peers import new, ok, token, up, verdict

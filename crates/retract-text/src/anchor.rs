@@ -92,30 +92,36 @@ impl Document {
         Some(start..self.offset_of(&range.end)?.max(start))
     }
 
-    /// Where some stretches are, each of which a run has named. Of one whose ends a move has parted since, that is the
-    /// longer of the two pieces at its ends. One whose words were cut and pasted is at the paste.
+    /// Where some stretches are, each of which a run has named. Of one whose ends a move or its revert has parted since, that
+    /// is the longer of the two pieces at its ends. One whose words were cut and pasted is at the paste.
     pub fn stretches_of(&self, ranges: &[(AnchorRange, RunId)]) -> Vec<Option<Range<Size>>> {
         let (view, history) = (self.view(), &self.history);
-        let moves = Vec::from_iter(view.applied_moves().into_iter().map(|one| (one.op, view.ends_of(&one))));
+        let moves = Vec::from_iter(view.unskipped_moves().into_iter().map(|one| (view.ends_of(&one), one)));
         let stretch = |(range, run): &(AnchorRange, RunId)| {
             let (start, end) = (self.offset_of(&range.start)?, self.offset_of(&range.end)?);
             if let Some(pasted) = (start == end).then(|| view.pasted_stretch(range)).flatten() {
                 return Some(pasted);
             }
             let naming = history.opening(history.find_run(*run).ok()?);
-            let parting = moves.iter().filter(|&&(op, ((at, len), _))| {
-                let holds = [at <= start && start < at + len, at < end && end <= at + len];
-                start != end && holds[0] != holds[1] && !history.saw(naming, op)
-            });
-            let seams = Vec::from_iter(parting.flat_map(|&(_, ((at, len), from))| [at, at + len, from]));
-            let head = seams.iter().filter(|&&seam| seam > start).min().map(|&seam| start..seam);
-            let tail = seams.iter().filter(|&&seam| seam < end).max().map(|&seam| seam..end);
-            Some(
-                tail.into_iter()
-                    .chain(head)
-                    .max_by_key(|piece| piece.end - piece.start)
-                    .unwrap_or(start..end.max(start)),
-            )
+            let slots = [range.start, range.end].map(|it| history.slot_of(&it).filter(|_| range.start != range.end));
+            // Where the piece at its start may end, and where that at its end may start.
+            let (mut ends, mut starts) = (Vec::new(), Vec::new());
+            for &(((at, len), other_end), ref one) in &moves {
+                // Offsets say nothing of a hidden character, but they rule most moves out.
+                let holds = [(start, slots[0]), (end, slots[1])].map(|(own, slot)| {
+                    (at..=at + len).contains(&own) && slot.is_some_and(|slot| view.is_in_move(one, slot))
+                });
+                let stood =
+                    || history.saw(naming, one.op) && view.standing_before(naming, one.op) == Standing::InEffect;
+                if holds[0] != holds[1] && stood() != (view.standing(one.op) == Standing::InEffect) {
+                    ends.extend(if holds[0] { vec![at + len] } else { vec![other_end, at] });
+                    starts.extend(if holds[1] { vec![at] } else { vec![other_end, at + len] });
+                }
+            }
+            let head = ends.into_iter().filter(|&seam| seam >= start).min().map(|seam| start..seam);
+            let tail = starts.into_iter().filter(|&seam| seam <= end).max().map(|seam| seam..end);
+            let longer = tail.into_iter().chain(head).max_by_key(|piece| piece.end - piece.start);
+            Some(longer.unwrap_or(start..end.max(start)))
         };
         ranges.iter().map(stretch).collect()
     }

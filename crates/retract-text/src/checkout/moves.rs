@@ -66,6 +66,21 @@ impl View<'_> {
         self.moves_where(|one| one.fate == Fate::Skipped)
     }
 
+    /// Those that apply or are not in effect, oldest first.
+    pub fn unskipped_moves(self) -> Vec<Move> {
+        self.moves_where(|one| one.fate != Fate::Skipped)
+    }
+
+    /// Whether a slot, hidden or not, is in the text that a move has brought, or would take if it applied.
+    pub fn is_in_move(self, one: &Move, slot: Slot) -> bool {
+        let order = |slot| self.order(self.point_before(slot));
+        let holds = |&(start, end): &(Slot, Slot)| (order(start)..order(end)).contains(&order(slot));
+        match one.fate {
+            Fate::Applied => one.parts.first().is_some_and(|first| holds(&(first.0, one.to))),
+            Fate::Resting | Fate::Skipped => one.parts.iter().any(holds),
+        }
+    }
+
     /// Oldest first.
     pub fn applied_moves(self) -> Vec<Move> {
         self.moves_where(|one| one.fate == Fate::Applied)
