@@ -18,5 +18,15 @@ def is_right(trigger):
     return "<w:tbl>" in parts(doc.send())[BODY]
 
 
+def keeps_its_row():
+    """A whole text joins the cells of a row between two others."""
+    doc = Doc(
+        word_file(p("Fees."), table(row("Item", "When"), row("Hosting", "Monthly"), row("Help", "Weekly")), p("End."))
+    )
+    read = doc.get()
+    doc.attempt("/edits", base=read["version"], edits=[{"text": read["text"].replace("Hosting\n", "Hosting ")}])
+    return parts(doc.send())[BODY].count("<w:tr>") == 3
+
+
 control(is_right(False))
-verdict(not is_right("--control" not in sys.argv))
+verdict("--control" not in sys.argv and not (is_right(True) and keeps_its_row()))

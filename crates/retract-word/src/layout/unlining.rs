@@ -271,7 +271,7 @@ impl<'a> Reader<'a> {
         tables.map(|first| self.table(first, &written.remove(&first).unwrap_or_default(), &steps)).collect()
     }
 
-    /// A line outside the tables that only joins a line of a lost row to others. Its writer meant no row to go.
+    /// A new line that only joins a line of a lost row to others. Its writer meant no row to go.
     fn joining(&self, steps: &[Step]) -> Option<usize> {
         let letters = |line: &str| line.replace(|c: char| !c.is_alphanumeric(), "").to_lowercase();
         let staying = FxHashSet::from_iter(steps.iter().filter_map(|it| self.in_row(it)).map(|it| self.rows[it].start));
@@ -288,8 +288,7 @@ impl<'a> Reader<'a> {
             }
         }
         let is_new = |new: usize| steps[new].role != Role::Old || !self.is_same(steps[new].next - 1, new);
-        (0..steps.len())
-            .find(|&new| self.in_row(&steps[new]).is_none() && is_new(new) && joined.contains(&letters(self.new[new])))
+        (0..steps.len()).find(|&new| is_new(new) && joined.contains(&letters(self.new[new])))
     }
 
     /// Whether a row has gained as many lines as a row has, or has gained or lost any among the reworded lines of several cells.
