@@ -28,6 +28,8 @@ use crate::views;
 const SHARED_BYTES: usize = 256 << 10;
 /// Encoding a large change leaves no more than this behind.
 const SCRATCH_BYTES: usize = 16 << 10;
+/// More than write in one document at once.
+const KNOWN_RUNS: usize = 256;
 
 /// When a document's edits have been unsaved for so long, a client with so many gets no waiting request for each further one. So a
 /// peer that is cut off takes typing for any time.
@@ -66,17 +68,20 @@ struct Room {
     /// The version that every client's mirror has reached, and the same as a field of a change.
     reached: Version,
     version: Arc<str>,
-    /// The last change's author, and its run if that has no notices to give. Most keys follow one of the same run.
-    writer: (Option<RunId>, String),
+    /// The authors of runs that have edited lately, and whose edits have no notices to give.
+    authors: FxHashMap<RunId, Arc<str>>,
 }
 
 impl Room {
-    /// Notes the change's writer, and gives its notices.
-    fn look_up(&mut self, document: &Document, Changed { id, patches, .. }: &Changed) -> Vec<String> {
+    /// The change's author, and its notices.
+    fn look_up(&mut self, document: &Document, Changed { id, patches, .. }: &Changed) -> (Arc<str>, Vec<String>) {
         let notices = notices(document, id.run, patches.is_empty());
-        document.signature(id.run).map_or("", |signature| &signature.author).clone_into(&mut self.writer.1);
-        self.writer.0 = (notices.is_empty() && !patches.is_empty()).then_some(id.run);
-        notices
+        let author = Arc::<str>::from(document.signature(id.run).map_or("", |signature| &signature.author));
+        if self.authors.len() >= KNOWN_RUNS {
+            self.authors.clear();
+        }
+        self.authors.extend((notices.is_empty() && !patches.is_empty()).then(|| (id.run, author.clone())));
+        (author, notices)
     }
 
     fn client(&mut self, outbox: &Arc<Outbox>) -> Option<&mut Client> {
@@ -112,12 +117,12 @@ impl Rooms {
         if changed.patches.is_empty() {
             check_all(node, changed.doc, &room.clients);
         }
-        let notices = match room.writer.0 == Some(changed.id.run) && !changed.patches.is_empty() {
-            true => Ok(Vec::new()),
-            false => node.read(now, changed.doc, |document| room.look_up(document, &changed)),
+        let found = match room.authors.get(&changed.id.run).filter(|_| !changed.patches.is_empty()) {
+            Some(author) => Ok((author.clone(), Vec::new())),
+            None => node.read(now, changed.doc, |document| room.look_up(document, &changed)),
         };
-        match notices {
-            Ok(notices) => announce(changed, &notices, room, scratch, &self.post),
+        match found {
+            Ok((author, notices)) => announce(changed, &author, &notices, room, scratch, &self.post),
             Err(error) => room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into())),
         }
         scratch.fields.clear();
@@ -234,7 +239,7 @@ impl Rooms {
         let new = || Room {
             clients: Vec::new(),
             feeds: Vec::new(),
-            writer: Default::default(),
+            authors: FxHashMap::default(),
             reached: version.clone(),
             version: lines::version_field(&mut scratch.text, version),
         };
@@ -332,10 +337,9 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     }
 }
 
-fn announce(changed: Changed, notices: &[String], room: &mut Room, scratch: &mut Scratch, post: &Post) {
+fn announce(changed: Changed, author: &str, notices: &[String], room: &mut Room, scratch: &mut Scratch, post: &Post) {
     let (Changed { id, patches, .. }, Scratch { text, digest, fields }) = (&changed, scratch);
     let version = lines::version_field(text, &changed.version);
-    let author = &room.writer.1;
     // Only a revert has both, and somebody is watching for it.
     let urgency = if patches.is_empty() || notices.is_empty() { Urgency::News } else { Urgency::Now };
     let mut writers = SmallVec::<[usize; 2]>::new();
