@@ -2,6 +2,8 @@
 
 use std::io;
 
+use retract_text::Head;
+
 use crate::files::{self, Name};
 use crate::reading::patiently;
 use crate::record::{self, Header, Kind, Place};
@@ -93,7 +95,13 @@ impl<F: DiskFile> Log<F> {
     /// Adds a record to the commit, and returns its place and size.
     pub fn put(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
         self.put_begin();
-        self.put_record(kind, doc, count, body)
+        self.put_record(kind, doc, count, None, body)
+    }
+
+    /// The same for some changes. `only` may name the one that there is.
+    pub fn put_append(&mut self, doc: DocKey, count: u64, changes: &[u8], only: Option<Head>) -> (Place, u32) {
+        self.put_begin();
+        self.put_record(Kind::Changes, doc, count, only, |out| out.extend_from_slice(changes))
     }
 
     pub fn is_unused(&self) -> bool {
@@ -102,16 +110,23 @@ impl<F: DiskFile> Log<F> {
 
     fn put_begin(&mut self) {
         if let Some(previous_end) = self.begin.take() {
-            self.put_record(Kind::Begin, DocKey::default(), previous_end, |_| {});
+            self.put_record(Kind::Begin, DocKey::default(), previous_end, None, |_| {});
         }
     }
 
-    fn put_record(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
+    fn put_record(
+        &mut self,
+        kind: Kind,
+        doc: DocKey,
+        count: u64,
+        only: Option<Head>,
+        body: impl FnOnce(&mut Vec<u8>),
+    ) -> (Place, u32) {
         let place = Place { offset: self.durable.offset + self.buffer.len() as u64, ..self.durable };
         let header = Header { kind, starts_commit: self.buffer.is_empty(), doc, count };
         let size = record::put(&mut self.buffer, place, header, body);
         let body = &self.buffer[self.buffer.len() + record::HEADER_BYTES - size as usize..];
-        self.witness.gather(Witnessed::of(place, header, body));
+        self.witness.gather(Witnessed::of(place, header, body, only));
         (place, size)
     }
 

@@ -369,12 +369,12 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    fn append(&mut self, &Row { doc, ticket, .. }: &Row, body: &[u8]) {
+    fn append(&mut self, &Row { doc, ticket, only, .. }: &Row, body: &[u8]) {
         (self.ticket, self.last_ticket) = (Some(ticket), ticket);
         if !body.is_empty() {
             let entry = self.index.entry(doc).or_default();
             entry.count += 1;
-            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| out.extend_from_slice(body));
+            let (place, size) = self.log.put_append(doc, entry.count, body, only);
             entry.tail.push(Appended { place, size, count: entry.count, ticket });
         }
     }

@@ -58,10 +58,16 @@ fn heads(body: &[u8]) -> BTreeSet<Head> {
 }
 
 impl Witnessed {
-    /// The entries for a record.
-    pub fn of(place: Place, Header { kind, doc, .. }: Header, body: &[u8]) -> impl Iterator<Item = Self> + use<> {
-        let mut heads = if kind == Kind::Changes { heads(body) } else { BTreeSet::new() };
-        let (size, first) = ((record::HEADER_BYTES + body.len()) as u32, heads.pop_first());
+    /// The entries for a record. `only` may name the one change that it has.
+    pub fn of(
+        place: Place,
+        Header { kind, doc, .. }: Header,
+        body: &[u8],
+        only: Option<Head>,
+    ) -> impl Iterator<Item = Self> + use<> {
+        debug_assert!(only.is_none_or(|only| heads(body) == [only].into()));
+        let mut heads = if kind == Kind::Changes && only.is_none() { heads(body) } else { BTreeSet::new() };
+        let (size, first) = ((record::HEADER_BYTES + body.len()) as u32, only.or(heads.pop_first()));
         let entries = 1 + heads.len() as u32;
         let entry = move |head| Self { place, size, kind, doc, head, entries };
         [first].into_iter().chain(heads.into_iter().map(Some)).map(entry)
@@ -182,7 +188,7 @@ impl Testimony {
     pub fn lacks(&self, place: Place, header: Header, body: &[u8]) -> Vec<Witnessed> {
         let entries = self.within(place.offset..place.offset + 1);
         let is_listed = entries.first().is_some_and(|first| first.entries as usize == entries.len());
-        if is_listed { Vec::new() } else { Witnessed::of(place, header, body).collect() }
+        if is_listed { Vec::new() } else { Witnessed::of(place, header, body, None).collect() }
     }
 
     /// The entries of the records that start at these offsets.

@@ -20,7 +20,7 @@ pub(crate) struct Actions {
 
 impl Actions {
     pub fn append(&mut self, doc: DocId, change: &Change, ticket: Ticket) {
-        self.appends.push(doc.0, change.bytes(), ticket);
+        self.appends.push(doc.0, change, ticket);
     }
 
     pub fn push_back(&mut self, action: Action) {
