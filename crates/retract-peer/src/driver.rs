@@ -44,17 +44,21 @@ pub async fn run(shell: Shell, rhythm: Arc<Rhythm>, mut completions: UnboundedRe
         let is_busy = rhythm.review(Instant::now(), counters.changes_written + counters.changes_received);
         let is_hurried = shell.schedule().is_hurried();
         rhythm.set_hurried(is_hurried);
-        if is_busy && !is_hurried {
-            commit_first(shell, &mut completions);
-        }
         shell.schedule().follow_ticks(is_busy, rhythm.extra_tick());
         if rhythm.is_strained() {
             shell.drive(retract_sync::Node::note_strain);
         }
         shell.rooms().set_extra_hold(rhythm.extra_hold());
-        shell.flush();
+        let deadline_ms = if let Some(rest) = rhythm.put_off_flush(Instant::now(), shell.schedule().has_backlog()) {
+            shell.now().steady_ms + rest.as_millis() as u64
+        } else {
+            if is_busy && !is_hurried {
+                commit_first(shell, &mut completions);
+            }
+            shell.flush();
+            shell.peek(|node| node.next_deadline()).min(chores_ms)
+        };
         // An early tick is harmless, so the timer is touched only when the deadline comes closer.
-        let deadline_ms = shell.peek(|node| node.next_deadline()).min(chores_ms);
         if deadline_ms < alarm_ms {
             alarm_ms = deadline_ms;
             alarm.as_mut().reset(clock.instant(deadline_ms.max(shell.now().steady_ms + 1)).into());

@@ -39,6 +39,7 @@ struct State {
     /// When the present window began, and the node's count of changes then.
     window: (Instant, u64),
     tick_began: Instant,
+    flushed: Instant,
     /// When the loop last ran out of work, and how long it has had none in this window.
     parked: Instant,
     rested: Duration,
@@ -60,6 +61,7 @@ impl Rhythm {
             is_hurried: false,
             window: (now, 0),
             tick_began: now,
+            flushed: now,
             parked: now,
             rested: Duration::ZERO,
             strain: 0.0,
@@ -93,6 +95,18 @@ impl Rhythm {
 
     pub fn extra_tick(&self) -> Duration {
         self.state().extra_tick()
+    }
+
+    /// A loop with a backlog looks at its sockets after each round, but commits and sends only once in a tick. Gives how long
+    /// that is off, unless it is to be done now.
+    pub fn put_off_flush(&self, now: Instant, has_backlog: bool) -> Option<Duration> {
+        let mut state = self.state();
+        let rest = (state.flushed + state.extra_tick()).saturating_duration_since(now);
+        if has_backlog && !state.is_hurried && !rest.is_zero() {
+            return Some(rest);
+        }
+        state.flushed = now;
+        None
     }
 
     /// How much longer than usual news for clients should be held.
@@ -159,6 +173,19 @@ mod tests {
         assert_eq!(hold_ms_after(5_000, |strain| 1.0 - 0.4 * strain), 30.0);
         assert_eq!(hold_ms_after(1_000, |_| 1.0), 60.0);
         assert_eq!(hold_ms_after(1_000, |_| 0.3), 0.0);
+    }
+
+    #[test]
+    fn only_a_strained_loop_with_a_backlog_and_no_revert_puts_off_its_flush() {
+        let flushes = |strain, has_backlog, is_hurried| {
+            let start = Instant::now();
+            let rhythm = Rhythm::new(start);
+            rhythm.state().strain = strain;
+            rhythm.set_hurried(is_hurried);
+            (1..=100).filter(|round| rhythm.put_off_flush(start + *round * TICK, has_backlog).is_none()).count()
+        };
+        assert_eq!(flushes(1.0, true, false), 25);
+        assert_eq!([flushes(0.0, true, false), flushes(1.0, false, false), flushes(1.0, true, true)], [100; 3]);
     }
 
     #[test]

@@ -228,6 +228,11 @@ impl Schedule {
         self.state().haste.lasts(self.0.clock.elapsed())
     }
 
+    /// Whether another round is sure to follow this one at once.
+    pub fn has_backlog(&self) -> bool {
+        self.state().rounds.first_waiting().is_some()
+    }
+
     /// For a host that batches its work in ticks while it `is_busy`, and has made those so much longer.
     pub fn follow_ticks(&self, is_busy: bool, stretch: Duration) {
         let state = &mut *self.state();

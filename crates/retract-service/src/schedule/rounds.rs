@@ -27,6 +27,8 @@ pub(super) struct Rounds {
     pub queues: Queues,
     pub stretch: Duration,
     pub is_hurried: bool,
+    /// This round serves those whom the last left waiting.
+    is_of_backlog: bool,
     spent: Duration,
     by_people: Duration,
     served: usize,
@@ -37,8 +39,14 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
+    /// What one tick has gathered is served without queueing. A backlog must not keep the loop from its sockets for so long
+    /// again and again, or a revert would wait at each of its steps.
     fn length(&self) -> Duration {
-        if self.is_hurried { HURRIED_ROUND } else { ROUND + self.stretch }
+        match (self.is_hurried, self.is_of_backlog) {
+            (true, _) => HURRIED_ROUND,
+            (false, true) => ROUND,
+            (false, false) => ROUND + self.stretch,
+        }
     }
 
     fn is_held(&self, rank: Rank, stage: Stage) -> bool {
@@ -75,11 +83,13 @@ impl Rounds {
     pub fn end_if_all_are_served(&mut self) {
         if self.served > 0 && self.first_waiting().is_none() {
             (self.spent, self.by_people, self.served) = (Duration::ZERO, Duration::ZERO, 0);
+            self.is_of_backlog = false;
         }
     }
 
     /// Those who are called and find the round spent go back to the front.
     pub fn begin(&mut self) {
+        self.is_of_backlog = true;
         let growth = self.length().div_duration_f32(self.spent.max(self.length() / 4));
         let mut calls = (take(&mut self.served) as f32 * growth) as usize + SPARE_CALLS;
         let (floor, beside_people) = (take(&mut self.spent) / FLOOR, take(&mut self.by_people) / PEOPLES_PARTS);

@@ -101,6 +101,18 @@ fn a_passing_revert_ends_the_round_however_long_strain_has_made_it() {
 }
 
 #[test]
+fn a_backlog_is_served_in_short_rounds_however_long_strain_has_made_the_ticks() {
+    let mut peer = Loop::new();
+    peer.schedule.follow_ticks(true, 9 * MS);
+    (0..100).for_each(|author| peer.ask(Rank::Person, author, MS));
+    while peer.schedule.has_backlog() {
+        peer.ended.take();
+        peer.round();
+        assert!((1..=4).contains(&peer.ended.borrow().len()), "{}", peer.ended.borrow().len());
+    }
+}
+
+#[test]
 fn whatever_waits_a_revert_is_served_in_the_next_round_and_every_request_is_answered() {
     for seed in 0..50 {
         let (mut rng, mut peer, mut asked) = (fastrand::Rng::with_seed(seed), Loop::new(), 0);
