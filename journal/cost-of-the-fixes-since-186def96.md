@@ -14,3 +14,7 @@ The two commits ran in turn on 32 otherwise idle cores, each with documents of i
 
 The tail of edits is a third longer, and nobody has traced that. The clients that moved all named one peer, so that peer's documents may be the cause.
 The fixes that touch an edit's path are those for old drafts, for judging races, for sockets, and for loads that wait for room. They were not timed apart.
+
+**The comparison has a flaw.** Each commit had a cluster of its own, so its three runs share one placement of the busy documents. By a model of the load, the busiest of ten peers has 1.13 to 1.28 times the mean
+in four clusters of five. That could lengthen the tail, and make clients leave one peer, at an equal cost for an edit. It is only a guess: both commits have yet to be run on one folder.
+By reading, loads that wait for room are unlikely: a short one waits only when the memory is far over its budget, or 32 MB are being loaded.
