@@ -7,7 +7,7 @@
 - **Fix.** Where the run goes on after the base or is left, the restore keeps that revert lifted, and names the edits that it held.
   It does so before any later edit has arrived too, since one may be on its way. Only if the revert's choices would then give another
   text does it wait for a later edit, and then it says `adjusted`.
-- **Open, and new with this fix** (found by its tester). The old revert's `state` says `reverted`, but an agent can write on in that run
+- **New with this fix, and [since ended](restored-revert-lets-its-agent-write-on.md)** (found by its tester). The old revert's `state` says `reverted`, but an agent can write on in that run
   (`record_restore_lets_a_reverted_agent_write_on.py`). We keep the fix, since the old bug lost saved words.
 - **Tests.** `a_restore_of_a_version_in_which_a_run_stood_taken_back_leaves_what_that_wrote_after_its_base`,
   `a_run_that_is_left_stays_whole_although_it_stood_taken_back_in_the_version`.

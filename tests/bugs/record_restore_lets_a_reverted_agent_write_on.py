@@ -3,8 +3,6 @@
 With `--control` the run is taken back again by a redo, and not by a restore.
 """
 
-# open: restored-revert
-
 import sys
 
 from _peers import call, need, new, ok, token, up, verdict

@@ -53,6 +53,18 @@ impl History {
 }
 
 impl View<'_> {
+    /// Whether a restore has made a revert of a whole run true again. It names only the edits, so as to spare any that it
+    /// has not seen, but while there are none that revert reads as standing, and has to stop the run as it did before.
+    #[cold]
+    pub(crate) fn is_stopped_by_restore(self, run: RunIx) -> bool {
+        let history = self.history;
+        let is_restores = |op: Op| history.is_restore(self.first_decision(history.chain(op.chain).run));
+        let is_restored = |&target: &u32| self.level(target) % 2 == 1 && self.holding(target).any(is_restores);
+        let was_reverted = |&whole: &u32| history.uses(whole).levels.iter().any(|&(op, _)| !is_restores(op));
+        let whole = history.find_target(&Target::whole(run)).filter(was_reverted);
+        whole.is_some_and(|whole| history.run(run).targets.iter().any(is_restored) && self.stands_reverted(whole))
+    }
+
     /// The targets by which restores have named all the edits of a run that is closed, in the version that `has` the operations.
     pub(crate) fn restored_wholes(self, run: RunIx, has: impl Fn(Op) -> bool) -> impl Iterator<Item = u32> {
         let history = self.history;

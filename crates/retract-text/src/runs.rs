@@ -191,7 +191,8 @@ impl Document {
     #[inline]
     pub(crate) fn takes_edits(&self, run: RunIx) -> Result<(), Error> {
         let id = self.history.run(run).id;
-        if self.is_reverted(run) {
+        let is_named = !self.history.run(run).targets.is_empty();
+        if is_named && (self.is_reverted(run) || self.view().is_stopped_by_restore(run)) {
             Err(Error::RunReverted(id))
         } else if self.history.run(run).closed_ms.is_some() && self.history.overlooked_close != Some(id) {
             let is_restored =

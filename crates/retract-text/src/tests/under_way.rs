@@ -1,7 +1,7 @@
 //! A restore that leaves some runs, and one that a revert leaves.
 
 use super::replica::{created, fresh};
-use crate::{Document, Restore, RunId, Selection, Signature, UnderWay, Version};
+use crate::{Document, Error, Restore, RunId, Selection, Signature, UnderWay, Version};
 
 fn type_on(document: &mut Document, author: &str, keys: &str) -> RunId {
     let run = document.open_run(&Signature { automatic: true, ..fresh(author) }, None).unwrap().id.run;
@@ -31,6 +31,31 @@ fn a_run_is_under_way_while_it_is_open_at_the_base_or_its_sentence_goes_on() {
     expected.sort_by_key(|it| it.run);
     assert_eq!(document.under_way(&restore).unwrap(), expected);
     assert_eq!(document.under_way(&restoring(&document, &version, &[])).unwrap(), []);
+}
+
+#[test]
+fn a_revert_that_a_restore_makes_true_again_stops_its_run() {
+    for (is_before_run, writes_on) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut document, lee, version) = brought_back();
+        let first = document.runs().map(|(run, _)| run).find(|&run| run != lee).and_then(|it| document.version_of(it));
+        let version = if is_before_run { first.unwrap() } else { version };
+        let revert = document.reverts().find(|&it| document.undone_by_undo(it).is_none()).unwrap();
+        let standing = |it: &Document| (it.revert_info(revert).unwrap().reverted, it.check_open(lee));
+        let (stopped, going) = ((true, Err(Error::RunReverted(lee))), (false, Ok(())));
+        if writes_on {
+            document.splice(lee, 28, 0, " Not liable.");
+        }
+        let mut there = document.clone();
+        let restore = document.restore(&restoring(&document, &version, &[]), &fresh("ann"), None).unwrap().id.run;
+        assert_eq!(standing(&document), stopped);
+        let undo = document.bring_back(restore);
+        assert_eq!(standing(&document), going);
+        document.bring_back(undo);
+        assert_eq!(standing(&document), stopped);
+        there.splice(lee, 0, 0, "Note: ");
+        document.pull(&there);
+        assert_eq!((standing(&document), &document.text()[..]), (going, "Note: Pay in 30 days. Law applies."));
+    }
 }
 
 #[test]
@@ -104,6 +129,7 @@ fn a_run_that_is_left_stays_whole_although_it_stood_taken_back_in_the_version() 
     document.close_run(lee, 1).unwrap();
     document.restore(&restoring(&document, &version, &[lee]), &fresh("ann"), None).unwrap();
     assert_eq!(document.text(), "Pay in 90 days. Law applies. Not liable.");
+    assert_eq!(document.check_open(lee), Err(Error::RunClosed(lee)));
 }
 
 #[test]
