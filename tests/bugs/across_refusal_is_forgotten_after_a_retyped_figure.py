@@ -3,8 +3,6 @@
 With `--control` the colleague changes another word of the sentence.
 """
 
-# open: refusal-retyped
-
 import sys
 
 from _cluster import ADA, edit, servers, text

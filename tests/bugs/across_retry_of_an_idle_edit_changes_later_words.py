@@ -3,8 +3,6 @@
 Its only match had been taken back, and was skipped. With `--control` it has a second match, so the first try changes something.
 """
 
-# open: record-idle
-
 import sys
 
 from _cluster import ADA, cluster, edit, text

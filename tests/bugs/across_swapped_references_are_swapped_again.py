@@ -4,8 +4,6 @@ So the task repeats the change after a person has taken it back.
 With `--control` the numbers are typed, and no references.
 """
 
-# open: refusal-references
-
 import sys
 
 from _peers import call, end, need, ok, token

@@ -4,8 +4,6 @@ Its second edit changes what its first wrote. Each edit is compared alone, and n
 With `--control` one edit makes the same change.
 """
 
-# open: refusal-two-steps
-
 import sys
 
 from _cluster import ADA, servers, text

@@ -135,7 +135,8 @@ pub async fn edit(handle: Handle, Body(mut request): Body<EditRequest>) -> Resul
         Once::New(done) => return answer(&handle, done, extras, asked.as_ref(), wait).await,
         Once::Repeat(first) => first,
     };
-    let undone = wording::is_worded(&edits) && wording::is_undone(&handle, first, &edits, renumber).await?;
+    let is_idle = handle.read(|document| Ok(one_call::idle_at(document, first).is_some())).await?;
+    let undone = !is_idle && wording::is_worded(&edits) && wording::is_undone(&handle, first, &edits, renumber).await?;
     let done = wording(key).repeat(first, base.as_ref()).await;
     let Reply(status, receipt) = answer(&handle, done, extras, asked.as_ref(), wait).await?;
     // A repeat may bring a base that this peer lacks.
@@ -151,15 +152,8 @@ async fn answer(
     wait: u64,
 ) -> Result<Reply<EditReply>> {
     let Reply(status, receipt) = match done {
-        Done::Written(mut outcome) => {
-            if extras.own_run.is_some() {
-                handle.note_written();
-                // It is closed already, so this only names its end.
-                let (writer, run) = (handle.caller.writer(), outcome.change.run);
-                outcome.end = Some(handle.with(|node, now| Ok(node.close_run(now, handle.doc, &writer, run)?)).await?);
-            }
-            reply(handle, outcome, asked, wait).await?
-        }
+        Done::Written(outcome) if extras.own_run.is_some() => reply_for_own_run(handle, outcome, asked, wait).await?,
+        Done::Written(outcome) => reply(handle, outcome, asked, wait).await?,
         Done::Nothing { version, hunks: Some(hunks) } => Reply::ok(EditReply {
             version: version.to_string(),
             changed: !hunks.is_empty(),
@@ -176,6 +170,27 @@ async fn answer(
         }
     };
     Ok(Reply(status, EditReply { restyled, warnings, matches, skipped, ..receipt }))
+}
+
+async fn reply_for_own_run(
+    handle: &Handle,
+    outcome: Outcome,
+    asked: Option<&Version>,
+    wait: u64,
+) -> Result<Reply<EditReply>> {
+    let Outcome { change, repeated, .. } = outcome;
+    handle.note_written();
+    if let Some(version) = handle.read(|document| Ok(one_call::idle_at(document, change))).await? {
+        let saved = handle.saved(change, wait).await?;
+        return Reply::written(
+            saved,
+            EditReply { version: version.to_string(), saved, repeated, ..Default::default() },
+        );
+    }
+    // It is closed already, so this only names its end.
+    let end =
+        handle.with(|node, now| Ok(node.close_run(now, handle.doc, &handle.caller.writer(), change.run)?)).await?;
+    reply(handle, Outcome { end: Some(end), ..outcome }, asked, wait).await
 }
 
 /// An author's edits that the holders must agree on go one at a time, each once all that it names is here.

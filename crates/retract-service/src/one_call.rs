@@ -1,7 +1,7 @@
 //! Edits that bring their own run, and dry runs. Both are made on a copy first, so a refusal leaves nothing behind.
 
-use retract_sync::{EditRequest, Node};
-use retract_text::{Document, Written};
+use retract_sync::{EditRequest, Level, Node};
+use retract_text::{ChangeId, Document, Key, Version, Written};
 
 use crate::agreeing::Made;
 use crate::edits::{Done, Outcome};
@@ -10,6 +10,9 @@ use crate::failure::Result;
 use crate::handle::Handle;
 use crate::views::{self, Side};
 use crate::{taken_back, write};
+
+/// The attribute that a keyed request writes if it finds nothing to change. It names the version that it was placed in.
+const IDLE: &str = "edit/idle";
 
 /// Opens a run, edits and closes it. The three changes are written together, and with a key agreed together.
 pub async fn write(handle: &Handle, edit: &EditRequest<'_>, annex: &Annex, run: &OwnRun, wait: u64) -> Result<Done> {
@@ -20,7 +23,10 @@ pub async fn write(handle: &Handle, edit: &EditRequest<'_>, annex: &Annex, run: 
         return Ok(Done::Written(Outcome::repeat(first)));
     } else if edit.steps.is_empty() {
         let version = handle.read(|document| Ok(edit.base.cloned().unwrap_or_else(|| document.version()))).await?;
-        return Ok(Done::Nothing { version, hunks: None });
+        return match edit.key.filter(|_| handle.api.core.peek(Node::level) >= Level::THIRD) {
+            Some(key) => store_key(handle, key, &version, wait).await.map(Done::Written),
+            None => Ok(Done::Nothing { version, hunks: None }),
+        };
     }
     let signature = handle.with(|node, now| Ok(node.sign(now, &writer, &run.label))).await?;
     let (task, make) = (run.task.clone(), write::for_copy(edit, annex));
@@ -47,6 +53,24 @@ pub async fn write(handle: &Handle, edit: &EditRequest<'_>, annex: &Annex, run: 
     };
     handle.api.core.with(|node, now| node.keep_spare(now, doc, *copy));
     Ok(Done::Written(Outcome { repeated: !is_planned || change != own, ..Outcome::repeat(change) }))
+}
+
+/// Uses up the key and opens no run, so that a retry cannot change words which have been written since.
+async fn store_key(handle: &Handle, key: Key, version: &Version, wait: u64) -> Result<Outcome> {
+    let plan = |node: &mut Node, now| {
+        let signature = node.sign(now, &handle.caller.writer(), "");
+        handle
+            .make(node, now, Some(key), |it| it.set_attributes(&[(IDLE, &version.to_string())], &signature, Some(key)))
+    };
+    let made = handle.with(plan).await?;
+    let own = if let Made::Planned(_, plan) = &made { plan.first().map(|it| it.id()) } else { None };
+    let change = handle.conclude(made, wait).await?;
+    Ok(Outcome { repeated: own != Some(change), ..Outcome::repeat(change) })
+}
+
+/// The version in which a key's request found nothing to change, if it did.
+pub fn idle_at(document: &Document, change: ChangeId) -> Option<Version> {
+    document.attribute_in(change.run).filter(|(name, _)| *name == IDLE)?.1.parse().ok()
 }
 
 /// What an edit would change in the present text. It is refused as the edit would be.

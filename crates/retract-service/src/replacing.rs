@@ -8,12 +8,12 @@ use crate::failure::{Failure, Result};
 use crate::resolve::{Placed, find_places, quote_failure, quoted};
 
 /// Also gives how many matches there were. All are found first, so no replacement makes or hides one.
-/// `is_skipped` gets the text so far, the steps for a match, and where that was at first.
+/// `is_skipped` gets the steps for a match, and where that was at first.
 pub fn replace_all(
     page: &Page,
     quote: &Quote,
     unit: Unit,
-    mut is_skipped: impl FnMut(&Page, &[Difference], &Span) -> bool,
+    mut is_skipped: impl FnMut(&[Difference], &Span) -> bool,
 ) -> Result<(Placed, Vec<Modelled>, usize)> {
     let most = limits::QUOTES_PER_REQUEST.min(limits::QUOTE_WORK / page.text.len().max(1));
     let places = find_places(page, &quote.find, quote.clause.as_deref(), Wanted::All(most + 1), unit)?;
@@ -39,7 +39,7 @@ pub fn replace_all(
         }
         let Restated { steps, modelled } =
             now.replace_match(&span, &quote.find, &quote.replace).map_err(|error| quote_failure(&now, error, unit))?;
-        if is_skipped(&now, &steps, place) {
+        if is_skipped(&steps, place) {
             continue;
         }
         for step in &steps {

@@ -215,9 +215,9 @@ impl Resolver {
                 Edit::AddClause(edit) => add_clause(page, &edit.add_clause, unit).map(keep_models),
                 Edit::Quote(quote) if quote.all => {
                     let mut left = refusals.take().cloned();
-                    let is_skipped = |now: &Page, steps: &[Difference], place: &Span| {
+                    let is_skipped = |steps: &[Difference], place: &Span| {
                         let Some(left) = &mut left else { return false };
-                        let by = left.repeated_by(&now.text, steps, edit).cloned();
+                        let by = left.repeated_by(steps, edit).cloned();
                         by.iter().filter(|_| !is_binding).for_each(|by| self.resolved.warn(by));
                         let Some(reverted_by) = by.filter(|_| is_binding) else {
                             left.follow(steps);
@@ -241,7 +241,7 @@ impl Resolver {
                 Edit::Noted(_) | Edit::Insisted(_) => unreachable!("the edits are made bare first"),
             };
             let unrefused = |placed: Placed| {
-                match refusals.and_then(|it| it.repeated_by(text, &placed.0, edit)) {
+                match refusals.and_then(|it| it.repeated_by(&placed.0, edit)) {
                     Some(by) if is_binding => return Err(refused::refusal(by)),
                     Some(by) => self.resolved.warn(by),
                     None => {}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Edit, Rewrite, limits};
+use retract_api::{Code, Edit, Rewrite, Signed, limits};
 use retract_prose::Page;
 use retract_text::{AuthorKind, ChangeId, Document, Key, RunId, TASK, Unit, Version};
 
@@ -10,11 +10,11 @@ use super::edits::{Done, Outcome, Placement, only_quotes, write};
 use super::extras::Extras;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::refused::Refusals;
+use super::refused::{Refusal, Refusals};
 use super::resolve::{Resolved, Resolver, Tables, named_by, new_bytes, own_bytes};
 use super::since::Since;
 use super::word::Source;
-use super::{taken_back, views};
+use super::{one_call, taken_back, views};
 
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
@@ -87,7 +87,7 @@ impl Wording<'_> {
                 both.is_none_or(|(first, revert)| document.includes(&first.into(), &revert.change.into()) == Ok(true))
             };
             let found = document.refusals_near(&base, &places)?.into_iter().filter(|it| was_seen(document, it.revert));
-            let signed = Vec::from_iter(found.filter_map(|it| Some((views::signed(document, it.revert)?, it.changes))));
+            let signed = Vec::from_iter(found.filter_map(|it| Some((views::signed(document, it.revert)?, it))));
             Ok((signed, run.is_some_and(|run| document.attribute_of(run, TASK).is_some())))
         };
         let (found, has_task) = self.handle.look_back(&version, look).await?;
@@ -96,8 +96,22 @@ impl Wording<'_> {
         }
         let is_binding = has_task || self.extras.own_run.as_ref().is_some_and(|run| run.task.is_some());
         let placing = self.page_at(&version).await?;
-        let refusals = Refusals::new(&placing.0.text, found, self.extras.insisting.clone(), is_binding);
+        let mut all = Vec::new();
+        for (by, refused) in found {
+            if refused.is_written_over {
+                all.push(self.as_taken(by.clone(), refused.revert, &version).await?);
+            }
+            all.push(Refusal::by_undo(by, refused));
+        }
+        let refusals = Refusals::new(&placing.0.text, all, self.extras.insisting.clone(), is_binding);
         self.place_heeding(placing, version, refusals).await
+    }
+
+    async fn as_taken(&self, by: Signed, revert: RunId, base: &Version) -> Result<Refusal> {
+        let then = self.handle.read(|it| Ok(it.version_of(revert))).await?.unwrap_or_else(|| base.clone());
+        let base = base.clone();
+        let taken = self.handle.look_back(&then, move |document| Ok(document.taken_by(revert, &base)?)).await?;
+        self.handle.compute(taken.text.len(), move || Refusal::as_taken(by, taken)).await
     }
 
     async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<(Done, Placement)>> {
@@ -120,7 +134,8 @@ impl Wording<'_> {
                     placed => return placed,
                 }
             }
-            place_at(self.handle.read(|document| Ok(document.base_of(&first)?)).await?).await
+            let made_on = |it: &mut Document| one_call::idle_at(it, first).map_or_else(|| it.base_of(&first), Ok);
+            place_at(self.handle.read(|document| Ok(made_on(document)?)).await?).await
         };
         let is_unknown = |failure: Failure| Placement { restyled: !may_be_new(&failure), ..Placement::default() };
         let heeding = async { self.heed_refusals(placed.await?, Some(first)).await };

@@ -101,7 +101,7 @@ pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use notes::Note;
 pub use outside::{Attached, Marked, OUTSIDE};
 pub use pool::{Errand, Spare};
-pub use refusals::Refused;
+pub use refusals::{Refused, Taken};
 pub use requests::*;
 pub use restore::Restore;
 pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
