@@ -9,6 +9,7 @@ use crate::backup_file::{Entry, Kind, Reader, Writer};
 use crate::files::Name;
 use crate::history::{LacksSome, Salvage};
 use crate::record::{self, pack};
+use crate::whereabouts::{WHEREABOUTS, Whereabouts};
 use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, index, moved, view};
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
@@ -30,14 +31,6 @@ pub struct Copied {
     pub problems: Vec<String>,
     /// Damage in the folder that a restore has made good, as far as it can tell, or that a backup has lost nothing by.
     pub mended: Vec<String>,
-    /// Of a restore: documents that had left the backup's peer. Each should be in it as a moved copy, or in another peer's.
-    pub elsewhere: BTreeSet<DocKey>,
-    /// Of a restore: documents that the backup's peer still held.
-    pub current: BTreeSet<DocKey>,
-    /// Of a restore: documents that a moved copy was the first to bring. They are as they were when they moved.
-    pub as_moved: BTreeSet<DocKey>,
-    /// Of a restore: whether each of its documents, as it now is in the folder, has an alarm of lost edits.
-    pub alarms: BTreeMap<DocKey, bool>,
 }
 
 /// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
@@ -169,8 +162,12 @@ pub fn restore_with_summaries<D: Disk>(
 ) -> Result<Copied, Error> {
     stores.iter().try_for_each(Store::check_unfailed)?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
-    let (mut marked, mut last_growth) = (BTreeSet::new(), None::<Entry>);
+    let (mut marked, mut last_growth, mut seen) = (BTreeSet::new(), None::<Entry>, whereabouts(stores)?);
     while let Some(entry) = reader.next()? {
+        if marked.is_empty() {
+            // What the folder had of its own can be told from the rest only now.
+            keep_whereabouts(stores, &seen)?;
+        }
         let growth = last_growth.take().filter(|it| it.doc == entry.doc).map(|it| it.body);
         let is_of_document = !matches!(entry.kind, Kind::Revocations | Kind::Elsewhere);
         let lane = stores.iter().rposition(|store| is_of_document && store.holds(&entry.doc)).unwrap_or(0);
@@ -181,14 +178,14 @@ pub fn restore_with_summaries<D: Disk>(
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
             Kind::Elsewhere => {
-                copied.elsewhere.extend(entry.body.as_chunks::<{ size_of::<DocKey>() }>().0);
+                seen.elsewhere.extend(entry.body.as_chunks::<{ size_of::<DocKey>() }>().0);
                 Ok(())
             }
             Kind::Growth => {
                 last_growth = Some(entry);
                 Ok(())
             }
-            _ => restore_document(store, entry, growth, summaries, &mut copied),
+            _ => restore_document(store, entry, growth, summaries, (&mut copied, &mut seen)),
         };
         match restored {
             Err(Error::Invalid(cause)) => refusals.push(cause),
@@ -198,12 +195,32 @@ pub fn restore_with_summaries<D: Disk>(
     if !reader.is_backup {
         return Err(Error::Invalid("this is not a Retract backup".into()));
     }
+    if !marked.is_empty() {
+        keep_whereabouts(stores, &seen)?;
+    }
     refusals.extend(reader.is_damaged.then(|| "the backup is damaged or cut short".to_owned()));
     if refusals.is_empty() {
         return Ok(copied);
     }
     let causes = [refusals, copied.problems].concat().join("; ");
     Err(Error::Invalid(format!("{causes}; documents restored from it: {}", copied.documents)))
+}
+
+/// By all the backups that a folder has taken since its peer last handed everything on.
+pub fn whereabouts<D: Disk>(stores: &[Store<D>]) -> Result<Whereabouts, Error> {
+    let mut stored = None;
+    for store in stores {
+        if read_blob(store, RESTORED)?.is_some_and(|mark| !mark.is_empty()) {
+            stored = read_blob(&stores[0], WHEREABOUTS)?.and_then(|bytes| Whereabouts::decode(&bytes));
+            break;
+        }
+    }
+    let own = || stores.iter().flat_map(|store| store.index.keys().copied()).collect();
+    Ok(stored.unwrap_or_else(|| Whereabouts { current: own(), ..Whereabouts::default() }))
+}
+
+fn keep_whereabouts<D: Disk>(stores: &mut [Store<D>], seen: &Whereabouts) -> Result<(), Error> {
+    ask(&mut stores[0], Request::PutBlob { name: WHEREABOUTS.into(), bytes: seen.encode() }).map(drop)
 }
 
 fn restore_revocations<D: Disk>(store: &mut Store<D>, bytes: &[u8]) -> Result<(), Error> {
@@ -236,7 +253,7 @@ fn restore_document<D: Disk>(
     entry: Entry,
     growth: Option<Vec<u8>>,
     summaries: Summaries,
-    copied: &mut Copied,
+    (copied, seen): (&mut Copied, &mut Whereabouts),
 ) -> Result<(), Error> {
     let Entry { kind, doc, body } = entry;
     let invalid = |error| Error::Invalid(format!("document {} in the backup: {error}", files::hex(&doc)));
@@ -290,9 +307,12 @@ fn restore_document<D: Disk>(
     } else {
         copied.problems.extend(damage);
     }
-    copied.alarms.insert(doc, (summaries.has_alarm)(&all.document));
-    copied.current.extend((kind == Kind::Document).then_some(doc));
-    copied.as_moved.extend((kind == Kind::Moved && is_new).then_some(doc));
+    seen.note_alarm(doc, (summaries.has_alarm)(&all.document));
+    match kind {
+        Kind::Document => seen.note_current(doc),
+        Kind::Moved => seen.note_moved(doc),
+        _ => {}
+    }
     copied.documents += u64::from(kind == Kind::Document);
     copied.moved += u64::from(kind == Kind::Moved);
     copied.operations += if kind == Kind::Moved { 0 } else { operations };

@@ -28,12 +28,13 @@ mod recovery;
 mod span;
 mod store;
 mod view;
+mod whereabouts;
 mod witness;
 
 pub use appends::Appends;
 pub use backup::{
     Copied, HEARD, RESTORED, Summaries, backup, backup_only_revocations, backup_with_revocations, restore,
-    restore_with_summaries, restored_revocations, revocations_by_backup,
+    restore_with_summaries, restored_revocations, revocations_by_backup, whereabouts,
 };
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{LacksSome, Problem, Verified, operations_with, receive_in_any_order, verify, verify_with_summaries};
@@ -45,6 +46,7 @@ pub use moved::has_moved_copies;
 pub use reading::PastErrors;
 pub use store::{LOST_LOG, Options, Store};
 pub use view::{for_each_document, read_blobs};
+pub use whereabouts::{WHEREABOUTS, Whereabouts};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

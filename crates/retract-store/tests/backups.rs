@@ -423,8 +423,9 @@ fn a_backup_names_the_documents_that_have_left_and_not_come_back() {
     let mut store = store_on(&disk);
     (1..4).for_each(|key| store.submit(Request::Drop { doc: [key; 16] }));
     restore(&backed_up(&holding(3..4))[..], &mut store).unwrap();
-    let copied = restore(&backed_up(&disk)[..], &mut store_on(&MemoryDisk::default())).unwrap();
-    assert_eq!((copied.documents, Vec::from_iter(copied.elsewhere)), (2, vec![[1; 16], [2; 16]]));
+    let mut new = store_on(&MemoryDisk::default());
+    assert_eq!(restore(&backed_up(&disk)[..], &mut new).unwrap().documents, 2);
+    assert_eq!(Vec::from_iter(retract_store::whereabouts(&[new]).unwrap().elsewhere), [[1; 16], [2; 16]]);
 }
 
 #[test]

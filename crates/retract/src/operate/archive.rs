@@ -1,6 +1,6 @@
 //! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{File, Permissions};
 use std::io::BufWriter;
 use std::os::unix::fs::PermissionsExt;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use retract_peer::{DocId, Level, Membership, Node, StoredLanes};
-use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Verified};
+use retract_store::{Copied, DocKey, Folder, Options, PastErrors, Store, Verified, Whereabouts};
 
 use crate::draft::write_whole;
 use crate::terminal::{count, say, tell};
@@ -101,9 +101,9 @@ impl Restore {
         }
         let stores = retract_peer::lane_dirs(&self.dir).map(|(_, dir)| open_store(&dir));
         let mut stores = stores.collect::<Result<Vec<_>>>()?;
-        let (mut failed, mut seen) = (0, Whereabouts::default());
+        let mut failed = 0;
         for (done, path) in self.files.iter().enumerate() {
-            if let Err(error) = restore_file(path, &mut stores, &mut seen) {
+            if let Err(error) = restore_file(path, &mut stores) {
                 tell!("{}: {error:#}", path.display());
                 failed += 1;
             }
@@ -115,7 +115,7 @@ impl Restore {
                 .with_context(|| cannot_use(&self.dir))
                 .with_context(stopped)?;
         }
-        seen.warn_of_gaps(&stores);
+        warn_of_gaps(&stores).with_context(|| cannot_use(&self.dir))?;
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         say!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         say!("If this rebuilds a cluster, first run `retract found --dir` on one of its folders.");
@@ -149,39 +149,26 @@ fn cannot_use(dir: &Path) -> String {
     format!("cannot use {}", dir.display())
 }
 
-/// What the backups so far say of where documents were. See [`Copied`].
-#[derive(Default)]
-struct Whereabouts {
-    elsewhere: BTreeSet<DocKey>,
-    current: BTreeSet<DocKey>,
-    as_moved: BTreeSet<DocKey>,
-    alarms: BTreeMap<DocKey, bool>,
-}
-
-impl Whereabouts {
-    /// No failure, since the other peers' backups may go into other folders.
-    fn warn_of_gaps(mut self, stores: &[Store<Folder>]) {
-        self.elsewhere.retain(|doc| !stores.iter().any(|store| store.holds(doc)));
-        if !self.elsewhere.is_empty() {
-            let (amount, named) = (count(self.elsewhere.len(), "document"), name_some(&self.elsewhere));
-            tell!("warning: this folder lacks {amount} that had moved to other peers: {named}");
-            tell!(
-                "If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too."
-            );
-        }
-        let old = &self.as_moved - &self.current;
-        if !old.is_empty() {
-            let (amount, named) = (count(old.len(), "document"), name_some(&old));
-            tell!("warning: this folder has {amount} only as of a move to other peers: {named}");
-            tell!("Later edits and changes of access are in those peers' backups. Restore any that you have left out.");
-        }
-        let alarmed = BTreeSet::from_iter(self.alarms.into_iter().filter_map(|(doc, stands)| stands.then_some(doc)));
-        if !alarmed.is_empty() {
-            let (amount, named) = (count(alarmed.len(), "document"), name_some(&alarmed));
-            tell!("warning: {amount} had lost edits to damage before the backup was made: {named}");
-            tell!("An earlier backup may have them. Until then, or until the loss is accepted, `status` is not Safe.");
-        }
+/// No failure, since the other peers' backups may go into other folders.
+fn warn_of_gaps(stores: &[Store<Folder>]) -> Result<()> {
+    let Whereabouts { mut elsewhere, as_moved, alarmed, .. } = retract_store::whereabouts(stores)?;
+    elsewhere.retain(|doc| !stores.iter().any(|store| store.holds(doc)));
+    if !elsewhere.is_empty() {
+        let (amount, named) = (count(elsewhere.len(), "document"), name_some(&elsewhere));
+        tell!("warning: this folder lacks {amount} that had moved to other peers: {named}");
+        tell!("If it now has every peer's backup, those were made too far apart. Restore an earlier or later set too.");
     }
+    if !as_moved.is_empty() {
+        let (amount, named) = (count(as_moved.len(), "document"), name_some(&as_moved));
+        tell!("warning: this folder has {amount} only as of a move to other peers: {named}");
+        tell!("Later edits and changes of access are in those peers' backups. Restore any that you have left out.");
+    }
+    if !alarmed.is_empty() {
+        let (amount, named) = (count(alarmed.len(), "document"), name_some(&alarmed));
+        tell!("warning: {amount} had lost edits to damage before the backup was made: {named}");
+        tell!("An earlier backup may have them. Until then, or until the loss is accepted, `status` is not Safe.");
+    }
+    Ok(())
 }
 
 fn name_some(docs: &BTreeSet<DocKey>) -> String {
@@ -189,18 +176,14 @@ fn name_some(docs: &BTreeSet<DocKey>) -> String {
     named.join(", ") + if docs.len() > NAMED { ", ..." } else { "" }
 }
 
-fn restore_file(path: &Path, stores: &mut [Store<Folder>], seen: &mut Whereabouts) -> Result<()> {
+fn restore_file(path: &Path, stores: &mut [Store<Folder>]) -> Result<()> {
     let file = File::open(path)?;
     let mut from = PastErrors::new(&file, file.metadata()?.len());
     let restored = Node::restore_to_lanes(&mut from, stores);
     if let Some(cause) = from.unread {
         tell!("{}: a part of it cannot be read: {cause}", path.display());
     }
-    let Copied { documents, operations, moved, problems, mended, elsewhere, current, as_moved, alarms } = restored?;
-    seen.alarms.extend(alarms);
-    seen.elsewhere.extend(elsewhere);
-    seen.current.extend(current);
-    seen.as_moved.extend(as_moved);
+    let Copied { documents, operations, moved, problems, mended } = restored?;
     for damage in mended {
         tell!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }

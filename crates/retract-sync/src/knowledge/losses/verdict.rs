@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use retract_store::{HEARD, RESTORED, Request};
+use retract_store::{HEARD, RESTORED, Request, WHEREABOUTS};
 
 use crate::member::Backups;
 use crate::wire::Stamp;
@@ -126,7 +126,7 @@ impl Node {
         }
         if self.is_all_elsewhere(since) {
             self.knowledge.losses.inquest.is_restored = false;
-            for name in [HEARD, RESTORED] {
+            for name in [HEARD, WHEREABOUTS, RESTORED] {
                 self.actions.push_back(Action::Disk(Request::PutBlob { name: name.into(), bytes: Vec::new() }));
             }
         } else {
