@@ -148,7 +148,7 @@ impl Node {
         self.begin_visit(peer);
         // In this order, so that it knows how far its clock is off when it hears of a revocation.
         self.ask_the_time(peer);
-        self.ask_for_revocations(peer);
+        self.begin_briefing_with(peer);
         self.note_groups(peer);
         self.beat(peer);
         self.confirm_unsaved_with(peer);

@@ -27,6 +27,8 @@ const OUTLASTS_MS: u64 = 7 * DAY_MS;
 const REPEAT_MS: u64 = 250;
 /// How many servers beyond its neighbours a returning one tries, since a whole large cluster may start at once.
 const MAX_STRANGERS: usize = 64;
+/// A server that has made a link shows that this one is not cut off. So long it may be too busy to answer.
+const BUSY_MS: u64 = 10_000;
 
 /// A question to a server that has yet to answer.
 struct Question {
@@ -54,8 +56,10 @@ pub(crate) struct Revocations {
     questions: BTreeMap<PeerId, Question>,
     /// From a start or a sleep until the neighbours have been heard: since when, and who has answered.
     returning: Option<(u64, BTreeSet<PeerId>)>,
-    /// The other servers that it has tried, once no neighbour was in reach.
+    /// The other servers that it has tried, once a neighbour was out of reach.
     strangers: Option<Vec<PeerId>>,
+    /// When each server was first linked since then.
+    linked_ms: BTreeMap<PeerId, u64>,
     /// It has slept or changed its ID, so what it knows of its links says nothing of who is in reach.
     is_relinking: bool,
     /// Laptops whose links wait for that.
@@ -257,11 +261,17 @@ impl Node {
         is_briefed
     }
 
-    /// On a large ring a partition can leave a server among others that it has no reason to dial. Says whether it dials any.
+    /// On a large ring a partition can leave a server among others that it has no reason to dial, and that the neighbours
+    /// which it still reaches have none to dial either. Any silent neighbour may be a sign of one. Says whether it dials any.
     fn try_strangers(&mut self) -> bool {
         let Revocations { returning, strangers, .. } = &self.gossip.revocations;
-        let is_alone = returning.as_ref().is_some_and(|(_, heard)| self.are_all_beside(heard));
-        if !is_alone || strangers.is_some() || !self.gossip.joined || self.own_entry().is_laptop() {
+        let is_silent = |heard: &BTreeSet<PeerId>, peer| {
+            !heard.contains(&peer) && self.member(peer).is_some_and(|it| !it.is_laptop() && !it.down)
+        };
+        let may_be_apart = returning.as_ref().is_some_and(|(_, heard)| {
+            self.are_all_beside(heard) || self.neighbours().into_iter().any(|peer| is_silent(heard, peer))
+        });
+        if !may_be_apart || strangers.is_some() || !self.gossip.joined || self.own_entry().is_laptop() {
             return false;
         }
         let (neighbours, office) = (self.neighbours(), &self.profile().office);
@@ -307,15 +317,20 @@ impl Node {
         asked.all(|peer| heard.contains(&peer) || is_excused(peer))
     }
 
-    /// Over a long link each step of a dial takes longer than a request would wait, and a server is not yet cut off.
+    /// Over a long link, or with a busy neighbour, each step takes longer than a request would wait, and a server is not yet
+    /// cut off.
     fn may_be_far_away(&self, since_ms: u64) -> bool {
         let is_recent = |progress_ms: u64| self.now.steady_ms - progress_ms.max(since_ms) < self.tuning.link_timeout_ms;
-        !self.own_entry().is_laptop() && self.contacts.dial_progress_ms().is_some_and(is_recent)
+        let linked = self.gossip.revocations.linked_ms.iter().filter(|(peer, _)| !self.is_beside(**peer));
+        let may_be_busy =
+            linked.map(|(_, at_ms)| *at_ms).min().is_some_and(|at_ms| self.now.steady_ms - at_ms < BUSY_MS);
+        !self.own_entry().is_laptop() && (may_be_busy || self.contacts.dial_progress_ms().is_some_and(is_recent))
     }
 
     pub(crate) fn start_briefing(&mut self) {
         self.gossip.revocations.returning = Some((self.now.steady_ms, BTreeSet::new()));
         self.gossip.revocations.strangers = None;
+        self.gossip.revocations.linked_ms.clear();
     }
 
     pub(crate) fn restart_briefing(&mut self) {
@@ -349,6 +364,19 @@ impl Node {
                 self.handle_link_up(self.now, peer, credential, None);
             }
         }
+    }
+
+    /// Since this peer last started or woke.
+    pub(crate) fn has_linked_to_a_server(&self) -> bool {
+        !self.gossip.revocations.linked_ms.is_empty()
+    }
+
+    /// For a new link.
+    pub(crate) fn begin_briefing_with(&mut self, peer: PeerId) {
+        if self.links.is_server(peer) {
+            self.gossip.revocations.linked_ms.entry(peer).or_insert(self.now.steady_ms);
+        }
+        self.ask_for_revocations(peer);
     }
 
     pub(crate) fn ask_for_revocations(&mut self, peer: PeerId) {

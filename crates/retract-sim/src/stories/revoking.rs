@@ -441,3 +441,54 @@ fn a_server_that_returns_to_a_large_ring_and_reaches_no_neighbour_asks_the_other
         }
     });
 }
+
+#[test]
+fn it_does_so_too_if_a_neighbour_answers_that_has_missed_the_revocation() {
+    let large = setup(Tuning { small_cluster: 2, ..Tuning::default() }, Options::default());
+    play_on(30, large, async |sim, _| {
+        pass(sim, 20).await;
+        let neighbours = |peer: usize| {
+            let world = sim.world();
+            Vec::from_iter(
+                world.peers[peer].peek(|it| it.servers_in_reach()).unwrap().iter().map(|it| world.owner_of(*it)),
+            )
+        };
+        let (back, eve) = (29, Client::new(sim, "eve", Kind::Person));
+        let other = neighbours(back)[0];
+        let near = [neighbours(back), neighbours(other)].concat();
+        let witness = (0..back).find(|peer| !near.contains(peer)).unwrap();
+        sim.world().stop(back, false);
+        cut_off(sim, &[other], 1);
+        revoke(sim, witness, &eve).await;
+        // Until the witness has stopped dialling those that did not confirm.
+        pass(sim, 20).await;
+        cut_off(sim, &[witness, other, back], 1);
+        cut_off(sim, &[other], -1);
+        sim.world().start(back);
+        let me = eve.ask::<Value>(back, &Request::get("/v1/me"), Some(5 * SECOND)).await.result;
+        assert!(format!("{me:?}").contains("revoked"), "{me:?}");
+    });
+}
+
+#[test]
+fn a_returning_server_waits_for_neighbours_that_have_linked_and_are_then_too_busy_to_answer() {
+    play(async |sim, _| {
+        let eve = Client::new(sim, "eve", Kind::Person);
+        (1..3).for_each(|peer| sim.world().stop(peer, false));
+        sim.world().start(1);
+        revoke(sim, 0, &eve).await;
+        sim.world().stop(1, false);
+        sim.world().start(2);
+        while sim.world().peers[2].peek(|node| node.status().links) == Some(0) {
+            sim.sleep_until(sim.now() + 20).await;
+        }
+        sim.world().set_paused(0, true);
+        for _ in 0..3 {
+            let me = eve.ask::<Value>(2, &Request::get("/v1/me"), Some(2 * SECOND)).await.result;
+            assert!(me.is_err(), "a revoked token was honoured");
+        }
+        sim.world().set_paused(0, false);
+        let me = eve.ask::<Value>(2, &Request::get("/v1/me"), Some(5 * SECOND)).await.result;
+        assert!(format!("{me:?}").contains("revoked"), "{me:?}");
+    });
+}

@@ -161,3 +161,16 @@ fn neither_a_laptop_nor_another_cluster_raises_the_level_or_outdates_a_server() 
     assert_eq!(levels(&mut cluster), [OLD, OLD, NEW]);
     assert_eq!(["ada", "ben"].map(|name| cluster.node(name).hindrance()), [None; 2]);
 }
+
+#[test]
+#[should_panic = "open: the way back"]
+fn a_laptop_links_to_a_cluster_that_is_rebuilt_with_the_earlier_release() {
+    let (mut cluster, _) = office();
+    cluster.names().into_iter().for_each(|name| install(&mut cluster, name, NEW));
+    for (name, disk) in [("ada", founded(2)), ("ben", MemoryDisk::default()), ("cyd", MemoryDisk::default())] {
+        cluster.peer(name).config.release.level = OLD;
+        cluster.restart_with(name, disk);
+    }
+    cluster.pass(10_000);
+    assert!(cluster.node("laptop").hindrance().is_none(), "open: the way back");
+}
