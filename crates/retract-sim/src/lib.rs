@@ -85,7 +85,8 @@
 //! operator also gives up an entry that a twin has left behind, if the original lost data before it had been in reach
 //! of all for 2 s. It gives up a dead machine that keeps new servers from being let in, if the first three machines
 //! were never in each other's reach for that long. It also gives one up if a plan stays open for 5 s with two of its
-//! holders out. `status` must then say so, and the flag needs the same grounds.
+//! holders out. `status` must then say so, and the flag needs the same grounds. So does a copy that waits for the dead
+//! machine after another holder's loss, which ends in the same order.
 //!
 //! ## What is left out
 //!

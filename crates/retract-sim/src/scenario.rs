@@ -15,8 +15,8 @@ use serde_json::json;
 use crate::calls::{Client, Request};
 use crate::clients::{Desk, LAPTOP_OWNER};
 use crate::evidence::{
-    Inspector, PARTNER, await_copies, expect_certainty, give_up_dead_founder, give_up_for_open_plans,
-    give_up_what_a_twin_left, lose_a_machine,
+    Inspector, PARTNER, await_copies, expect_certainty, give_up_after_a_loss, give_up_dead_founder,
+    give_up_for_open_plans, give_up_what_a_twin_left, lose_a_machine,
 };
 use crate::faults::{FAULTS, Fault, Nemesis, PLAIN_FAULTS};
 use crate::matter::Firm;
@@ -182,9 +182,14 @@ impl Scenario {
             }
             expect_certainty(&sim).await;
         } else {
-            futures_util::future::join(check_convergence(&sim), give_up_dead_founder(&sim)).await;
+            let operator = async {
+                give_up_dead_founder(&sim).await;
+                give_up_after_a_loss(&sim).await;
+            };
+            futures_util::future::join(check_convergence(&sim), operator).await;
             give_up_for_open_plans(&sim).await;
             give_up_what_a_twin_left(&sim).await;
+            give_up_after_a_loss(&sim).await;
         }
         sim.wait_for(u64::MAX, 50 * MS, |world| !world.is_serving()).await;
 

@@ -165,6 +165,7 @@ impl Node {
             let others = self.servers_of_small_cluster().filter(|peer| *peer != self.me && !holders.contains(peer));
             holders.extend(Vec::from_iter(others));
         }
+        holders.extend(Vec::from_iter(self.restorers_of(doc).filter(|peer| !holders.contains(peer))));
         holders.extend(self.surveys.found(doc, asked).into_iter().flat_map(|found| &found.holders));
         let unheard = holders.iter().copied().filter(|peer| !is_told || !self.has_all_of(doc, *peer));
         let unheard: Vec<PeerId> = unheard.collect();
@@ -186,7 +187,7 @@ impl Node {
                 CatchUp::CutOff
             };
         }
-        if self.awaits_backups_of(doc) {
+        if self.awaits_backups_of(doc) || self.restorers_of(doc).any(|peer| unreachable.contains(&peer)) {
             return CatchUp::CutOff;
         }
         if !self.can_do_without(doc, &holders, &unreachable) {
@@ -223,19 +224,36 @@ impl Node {
             || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged && !self.has_lost_a_copy(doc, missing))
     }
 
-    /// Whether the second machine with which the `missing` servers saved a change may have forgotten it. As in mending, those
-    /// that are marked down are not waited for, or the document would never get its copies back.
+    /// Whether the second machine with which the `missing` servers saved a change may have forgotten it. No length of
+    /// silence changes that, so only their return or an order to give them up ends the doubt.
     pub(crate) fn has_lost_a_copy(&self, doc: DocId, missing: &[PeerId]) -> bool {
         let is_short = |peer| match self.answer_of(doc, peer) {
             Some(answer) => answer.quality.is_none_or(|it| it == Quality::Partial),
             None => self.may_have_damage(peer),
         };
+        // A new document seats its homes before they have it. By the end of the grace period, a true loss has been told.
+        let may_have_had_more = |peer| {
+            let lost = self.member(peer).map_or(0, |it| it.marks.lost);
+            let is_in_doubt = |&it: &PeerId| self.member(it).is_none_or(|it| !it.down || it.marks.shown < lost);
+            missing.iter().any(is_in_doubt) || self.may_have_damage(peer)
+        };
         let has_lost = |it: &Tenure| {
-            let is_seated = it.stage == Stage::Seated;
-            it.is_lost(&self.roster) || (is_seated && (is_short(it.peer) || self.has_gone_back(it.peer, missing)))
+            let has_forgotten =
+                || (is_short(it.peer) && may_have_had_more(it.peer)) || self.has_gone_back(it.peer, missing);
+            it.is_lost(&self.roster) || (it.stage == Stage::Seated && has_forgotten())
         };
         let mut others = self.docs[&doc].tenures(&self.roster).filter(|it| !missing.contains(&it.peer));
-        missing.iter().any(|peer| !self.is_down(*peer)) && others.any(has_lost)
+        !missing.is_empty() && others.any(has_lost)
+    }
+
+    /// Whether some copy here cannot be served until a silent server returns or is given up, since another has lost data.
+    pub fn awaits_after_a_loss(&self, silent: PeerId) -> bool {
+        let is_held_up = |(doc, it): (&DocId, &Replica)| {
+            !it.state.is_caught_up()
+                && it.listed(&self.roster).any(|it| it == silent)
+                && self.has_lost_a_copy(*doc, &[silent])
+        };
+        self.docs.iter().any(is_held_up)
     }
 
     /// Its word does not say in which documents.
@@ -246,7 +264,7 @@ impl Node {
     /// Whether its folder was put back, and one of the `missing` servers has not had its own copies confirmed since.
     fn has_gone_back(&self, peer: PeerId, missing: &[PeerId]) -> bool {
         let Some(member) = self.member(peer).filter(|it| it.was_put_back()) else { return false };
-        missing.iter().filter_map(|it| self.member(*it)).any(|it| !it.down && it.marks.shown < member.marks.lost)
+        missing.iter().filter_map(|it| self.member(*it)).any(|it| it.marks.shown < member.marks.lost)
     }
 
     /// The homes of a document without a list count as seated, as they will be.
@@ -291,6 +309,7 @@ impl Node {
                 || missing.iter().any(is_pending)
                 || is_in_doubt
                 || self.awaits_backups_of(doc)
+                || self.restorers_of(doc).any(|peer| !self.has_all_of(doc, peer))
             {
                 self.knowledge.has_news = true;
             } else if self.can_do_without(doc, &holders, &missing) {
@@ -299,7 +318,7 @@ impl Node {
         }
     }
 
-    fn has_tried(&self, peer: PeerId) -> bool {
+    pub(crate) fn has_tried(&self, peer: PeerId) -> bool {
         self.is_down(peer) || self.contacts.absent_ms(peer, self.now.steady_ms) > 0
     }
 

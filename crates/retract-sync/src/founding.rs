@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_store::{Disk, Recovered, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::contacts::Reach;
+use crate::knowledge::Condition;
 use crate::member::Backups;
 use crate::roster::{self, Roster};
 use crate::wire::{self, Message};
@@ -168,22 +170,51 @@ impl Node {
         self.gossip.gathering.founder.is_some_and(|(founder, _)| founder == peer)
     }
 
-    /// A server that has yet to join may have a later backup of this copy. None has one of a document that is younger than
-    /// the cluster, as a laptop's new one is. Another cluster's list shows its age whatever the clocks said.
+    /// A server that has yet to join may have a later backup of this copy.
     pub(crate) fn may_be_in_awaited_backup(&self, doc: DocId) -> bool {
-        let Some((_, founded_ms)) = self.gossip.gathering.founder else { return false };
+        self.gossip.gathering.founder.is_some_and(|(_, founded_ms)| self.may_be_restored(doc, founded_ms))
+    }
+
+    /// No backup has a document that is younger than the cluster, as a laptop's new one is. Another cluster's list shows its
+    /// age whatever the clocks said.
+    fn may_be_restored(&self, doc: DocId, founded_ms: u64) -> bool {
         let (replica, summary) = (&self.docs[&doc], &self.docs[&doc].summary);
         replica.is_created()
             && replica.is_unlisted(&self.roster)
             && (summary.created_ms <= founded_ms || !summary.tenures.is_empty())
     }
 
-    pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
-        self.awaits_backups() && self.may_be_in_awaited_backup(doc)
+    /// The other servers that have restored what may be on no other machine yet.
+    fn restorers(&self) -> impl Iterator<Item = PeerId> {
+        let is_server = !self.own_entry().is_laptop();
+        self.members().filter(move |it| is_server && it.id() != self.me && it.backups().has_restored).map(Member::id)
     }
 
+    /// Those that may have a later backup of this copy. However large the cluster, each has to be heard or given up.
+    pub(crate) fn restorers_of(&self, doc: DocId) -> impl Iterator<Item = PeerId> {
+        let (replica, founded_ms) = (&self.docs[&doc], || self.roster.iter().map(|it| it.joined_ms).min().unwrap_or(0));
+        let is_in_doubt = !replica.state.is_caught_up() && replica.is_unlisted(&self.roster);
+        (is_in_doubt && self.may_be_restored(doc, founded_ms())).then(|| self.restorers()).into_iter().flatten()
+    }
+
+    /// Whether lists leave out some copy, since such a server is silent.
+    pub(crate) fn misses_a_restorer(&self) -> bool {
+        let mut unchecked = self.agenda.census.documents(|kind| kind.condition != Condition::CaughtUp);
+        self.restorers().any(|peer| self.is_silent(peer)) && unchecked.any(|doc| self.awaits_backups_of(doc))
+    }
+
+    fn is_silent(&self, peer: PeerId) -> bool {
+        self.reach(peer) == Reach::Unreachable && self.has_tried(peer)
+    }
+
+    pub(crate) fn awaits_backups_of(&self, doc: DocId) -> bool {
+        (self.may_be_in_awaited_backup(doc) && !self.own_entry().is_laptop())
+            || self.restorers_of(doc).any(|peer| self.is_silent(peer))
+    }
+
+    /// Whether that can be so for any document.
     pub(crate) fn awaits_backups(&self) -> bool {
-        self.is_gathering() && !self.own_entry().is_laptop()
+        (self.is_gathering() && !self.own_entry().is_laptop()) || self.restorers().any(|peer| self.is_silent(peer))
     }
 
     /// That backup may shut anyone out, so only admins are shown the copy or its title.

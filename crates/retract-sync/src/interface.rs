@@ -360,7 +360,7 @@ pub enum Doubt {
     /// It has no roster yet.
     Joining,
     /// It knows no other machine, and its disk may be from before they joined. Or it founded the cluster, and an address that it
-    /// was told to join has never answered.
+    /// was told to join has never answered. Or a server that has restored backups has fallen silent.
     Alone,
     /// After a crash or a restore, it has yet to learn what its disk holds.
     ReadingDisk,

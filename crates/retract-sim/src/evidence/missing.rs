@@ -148,3 +148,21 @@ pub(crate) async fn give_up_for_open_plans(sim: &Sim) {
     world.audit.is_dead_given_up = given_up.is_some_and(|(draining, _)| draining.given_up);
     world.doubts(by, flaw);
 }
+
+/// Another holder has lost data, so the dead machine may have the only copy of a saved change. No peer can rule that out.
+pub(crate) async fn give_up_after_a_loss(sim: &Sim) {
+    let find = |world: &World| {
+        let dead = world.audit.dead.filter(|_| !world.audit.is_dead_given_up)?;
+        let awaits =
+            |node: &Node| world.peers_on(dead).iter().any(|&it| node.awaits_after_a_loss(world.peers[it].id()));
+        Some((world.servers().into_iter().find(|&peer| world.peers[peer].peek(awaits) == Some(true))?, dead))
+    };
+    if sim.wait_for(sim.now() + SETTLING, SECOND, |world| find(world).is_none()).await {
+        return;
+    }
+    let Some((by, dead)) = find(&sim.world()) else { return };
+    let has_ground = sim.world().may_be_second_loss(dead);
+    sim.world().doubts(by, (!has_ground).then(|| format!("waits for m{dead}, although no other has lost anything")));
+    sim.world().audit.is_dead_given_up = true;
+    end_wait_for(sim, by, &machine_name(dead), "drains after a loss that needed `--accept-loss`").await;
+}

@@ -21,7 +21,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::doubt::{SETTLING, await_copies, expect_certainty, lose_a_machine};
 pub(crate) use self::inspector::{Inspector, PARTNER};
-pub(crate) use self::missing::{give_up_dead_founder, give_up_for_open_plans, give_up_what_a_twin_left};
+pub(crate) use self::missing::{
+    give_up_after_a_loss, give_up_dead_founder, give_up_for_open_plans, give_up_what_a_twin_left,
+};
 use crate::audit::{Saved, Written};
 use crate::calls::{Client, Request, name};
 use crate::world::{MS, SECOND, World};

@@ -1,7 +1,7 @@
 //! A cluster that is rebuilt from backups marks a revoked token's edits as the old one would have.
 
 use fastrand::Rng;
-use retract_api::{Doc, EditReply, Places, RunOpened};
+use retract_api::{Doc, DocList, EditReply, Places, RunOpened};
 use retract_service::access::Kind;
 use retract_store::Options;
 use retract_sync::{DocId, Tuning};
@@ -15,6 +15,7 @@ use crate::calls::{Client, Request};
 use crate::faults::Backup;
 use crate::peer::Setup;
 use crate::tasks::Sim;
+use crate::world::MS;
 
 /// Documents leave memory soon, so a server hears of a revocation without looking at them.
 fn forgetful() -> Setup {
@@ -171,30 +172,70 @@ fn honest_work_gets_no_mark_however_busy_its_document_was_at_the_backup() {
     }
 }
 
+/// Server 3 of a new cluster has the earlier of two backups. Server 5 has the one that shuts Eve out, and alone is not up yet.
+async fn restricted_between_backups(sim: &Sim, ada: &Client, setup: &Setup, servers: usize) -> Vec<DocId> {
+    let mut docs = Vec::new();
+    for _ in 0..8 {
+        docs.push(create(ada, json!({"title": "Terms", "text": "Pay."})).await.0);
+    }
+    pass(sim, 3).await;
+    let earlier = sim.world().back_up(0).unwrap();
+    for &doc in &docs {
+        ada.require::<Value>(0, &post_in(doc, "/share", json!({"authors": ["ada"]}))).await.unwrap();
+    }
+    pass(sim, 3).await;
+    let later = sim.world().back_up(1).unwrap();
+    (0..3).for_each(|machine| sim.world().destroy_for_good(machine));
+    (3..3 + servers).for_each(|machine| _ = sim.world().add_peer(setup, machine, &[3, 4, 5], |_| {}));
+    sim.world().restore(3, &earlier);
+    sim.world().restore(5, &later);
+    sim.world().found(3);
+    (3..3 + servers).filter(|peer| *peer != 5).for_each(|peer| sim.world().start(peer));
+    pass(sim, 5).await;
+    docs
+}
+
+async fn assert_eve_sees_nothing(sim: &Sim, peer: usize, doc: DocId) {
+    let eve = Client::new(sim, "eve", Kind::Person);
+    for query in ["", "?stale=true"] {
+        assert!(eve.ask::<Doc>(peer, &Request::get_in(doc, query), None).await.result.is_err(), "{query} at p{peer}");
+    }
+    let list = eve.ask::<DocList>(peer, &Request::get("/v1/docs"), None).await.result;
+    assert!(list.iter().all(|list| list.docs.is_empty()), "p{peer} lists it");
+}
+
 #[test]
-#[should_panic = "open: later backup"]
 fn a_restriction_holds_although_the_server_with_the_later_backup_dies_as_it_joins() {
     play_on(3, forgetful(), async |sim, ada| {
-        let (doc, _) = create(ada, json!({"title": "Terms", "text": "Pay."})).await;
-        pass(sim, 3).await;
-        let earlier = sim.world().back_up(0).unwrap();
-        ada.require::<Value>(0, &post_in(doc, "/share", json!({"authors": ["ada"]}))).await.unwrap();
-        pass(sim, 3).await;
-        let later = sim.world().back_up(1).unwrap();
-        (0..3).for_each(|machine| sim.world().destroy_for_good(machine));
-        (3..6).for_each(|machine| _ = sim.world().add_peer(&forgetful(), machine, &[3, 4, 5], |_| {}));
-        sim.world().restore(3, &earlier);
-        sim.world().restore(5, &later);
-        sim.world().found(3);
-        (3..5).for_each(|peer| sim.world().start(peer));
-        pass(sim, 5).await;
+        let doc = restricted_between_backups(sim, ada, &forgetful(), 3).await[0];
         sim.world().start(5);
         while sim.world().peers[3].peek(|node| node.members().count()) != Some(3) {
             sim.sleep_until(sim.now() + 100).await;
         }
         sim.world().stop(5, true);
         pass(sim, 15).await;
-        let read = Client::new(sim, "eve", Kind::Person).ask::<Doc>(3, &Request::get_in(doc, ""), None).await;
-        assert!(read.result.is_err(), "open: later backup");
+        assert_eve_sees_nothing(sim, 3, doc).await;
+        let list: DocList = ada.require(3, &Request::get("/v1/docs")).await.unwrap();
+        assert!(!list.whole);
+        sim.world().start(5);
+        pass(sim, 15).await;
+        assert_eve_sees_nothing(sim, 3, doc).await;
+        assert_eq!(ada.require::<Doc>(3, &Request::get_in(doc, "")).await.unwrap().text, "Pay.");
+    });
+}
+
+#[test]
+fn a_restriction_holds_although_the_later_backup_is_far_away_on_a_large_ring() {
+    let large = || setup(Tuning { small_cluster: 2, ..Tuning::default() }, Options::default());
+    play_on(3, large(), async move |sim, ada| {
+        let docs = restricted_between_backups(sim, ada, &large(), 36).await;
+        sim.world().start(5);
+        let reads = docs.iter().flat_map(|&doc| (0..40).map(move |step| (doc, step))).map(async |(doc, step)| {
+            sim.sleep_until(sim.now() + step * step * MS).await;
+            let eve = Client::new(sim, "eve", Kind::Person);
+            eve.ask::<Doc>(3, &Request::get_in(doc, ""), None).await.result.is_ok()
+        });
+        assert!(!futures_util::future::join_all(reads).await.contains(&true), "Eve has read it");
+        assert_eq!(ada.require::<Doc>(3, &Request::get_in(docs[0], "")).await.unwrap().text, "Pay.");
     });
 }

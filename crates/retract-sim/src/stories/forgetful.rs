@@ -1,13 +1,15 @@
 //! One holder misses an edit, a second forgets it, and the third is off. The first two must not vouch for each other.
 
 use retract_api::{Doc, EditReply};
+use retract_service::access::Kind;
 use retract_store::{Disk, MemoryDisk};
 use retract_sync::DocId;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::holders::with_grace;
-use super::{pass, play_on, terms};
+use super::{TERMS, pass, play_on, terms};
 use crate::calls::{Client, Request};
+use crate::peer::machine_name;
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
 
@@ -114,14 +116,56 @@ fn a_damaged_and_a_stale_holder_wait_for_the_third() {
     play(Loss::Bytes);
 }
 
+fn play_past_the_grace_period(loss: Loss) {
+    play_on(3, with_grace(20_000), async move |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let [forgetful, silent, stale] = save_on_two(sim, ada, doc, loss).await;
+        for _ in 0..2 {
+            [forgetful, stale].into_iter().for_each(|peer| sim.world().start(peer));
+            pass(sim, 90).await;
+            for peer in [forgetful, stale] {
+                let answer = ada.ask::<Doc>(peer, &Request::get_in(doc, ""), Some(6 * SECOND)).await.result;
+                // Damage is certain, so it raises the alarm, which every reader is told of.
+                let is_right = |it: &Doc| it.text == EDITED || (loss == Loss::Bytes && it.lost_changes);
+                assert!(answer.iter().all(is_right), "a saved edit is missing");
+            }
+            [forgetful, stale].into_iter().for_each(|peer| sim.world().stop(peer, true));
+        }
+        [forgetful, silent, stale].into_iter().for_each(|peer| sim.world().start(peer));
+        pass(sim, 10).await;
+        assert_eq!(read(ada, stale, doc).await.as_deref(), Some(EDITED));
+    });
+}
+
 #[test]
-#[should_panic = "a saved edit is missing"]
 fn an_emptied_and_a_stale_holder_wait_for_the_third_past_the_grace_period() {
+    play_past_the_grace_period(Loss::Disk);
+}
+
+#[test]
+fn so_do_one_that_was_put_back_and_a_stale_one() {
+    play_past_the_grace_period(Loss::Time);
+}
+
+#[test]
+fn a_damaged_and_a_stale_one_then_say_that_edits_are_lost() {
+    play_past_the_grace_period(Loss::Bytes);
+}
+
+#[test]
+fn they_go_on_without_the_edit_once_the_operator_accepts_its_loss() {
     play_on(3, with_grace(20_000), async |sim, ada| {
         let (doc, _) = terms(ada).await;
-        let [forgetful, _, stale] = save_on_two(sim, ada, doc, Loss::Disk).await;
+        let [forgetful, silent, stale] = save_on_two(sim, ada, doc, Loss::Disk).await;
+        sim.world().audit.saved.clear();
         [forgetful, stale].into_iter().for_each(|peer| sim.world().start(peer));
-        pass(sim, 90).await;
-        assert!(read(ada, stale, doc).await.is_none_or(|text| text == EDITED), "a saved edit is missing");
+        pass(sim, 30).await;
+        let admin = Client::new(sim, "operator", Kind::Admin);
+        let order =
+            |flag| Request::post("/v1/cluster/drain", json!({"machine": machine_name(silent), "accept_loss": flag}));
+        assert!(admin.ask::<Value>(stale, &order(false), None).await.result.is_err());
+        admin.require::<Value>(stale, &order(true)).await.unwrap();
+        pass(sim, 10).await;
+        assert_eq!(read(ada, forgetful, doc).await.as_deref(), Some(TERMS));
     });
 }

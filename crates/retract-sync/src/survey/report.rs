@@ -133,6 +133,7 @@ impl Node {
             // It has taken no change since, so any of its documents may have been restricted.
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
             _ if self.own_entry().backups().is_gathering => Some(Doubt::Alone),
+            Question::List(_) if self.misses_a_restorer() => Some(Doubt::Alone),
             Question::Client(Query::Status) if self.awaits_new_lanes() => Some(Doubt::CountingCopies),
             Question::List(wanted) => delay.or(self.may_have_lost(&wanted.filter).then_some(Doubt::LostChanges)),
             _ => delay,

@@ -31,6 +31,16 @@ fn assert_open(cluster: &mut Cluster, docs: &[DocId]) {
 
 #[test]
 fn an_old_disk_that_returns_after_the_newer_homes_are_marked_down_waits_for_them_and_holds_up_no_new_document() {
+    return_with_an_old_disk(false);
+}
+
+/// Dot cannot know that Eve and the disk that is gone saved nothing together.
+#[test]
+fn if_that_disk_is_then_lost_it_takes_both_of_them() {
+    return_with_an_old_disk(true);
+}
+
+fn return_with_an_old_disk(is_lost: bool) {
     let (mut cluster, _, doc) = filled();
     cluster.power_off("cyd");
     cluster.append_saved("dot", doc, " and new");
@@ -44,12 +54,19 @@ fn an_old_disk_that_returns_after_the_newer_homes_are_marked_down_waits_for_them
         restart_all(&mut cluster);
         assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Err(Error::CatchingUp)));
         assert_open(&mut cluster, &new);
-        cluster.restart_with("cyd", disk);
+        if is_lost {
+            cluster.restart_with("cyd", disk);
+        }
         cluster.pass(5_000);
     }
     assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Err(Error::CatchingUp)));
     cluster.start("dot");
     cluster.pass(5_000);
+    if is_lost {
+        assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Err(Error::CatchingUp)));
+        cluster.start("eve");
+        cluster.pass(5_000);
+    }
     assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Ok("Old and new".into())));
 }
 
