@@ -90,7 +90,7 @@ fn reads(docs: &[DocId]) -> Vec<Request> {
 
 /// Parts these machines from the rest with a `change` of 1, and ends that with -1.
 pub(super) fn cut_off(sim: &Sim, side: &[usize], change: i32) {
-    let rest = || (0..16).filter(|machine| !side.contains(machine));
+    let rest = || (0..32).filter(|machine| !side.contains(machine));
     let directions = Vec::from_iter(side.iter().flat_map(|&a| rest().flat_map(move |b| [(a, b), (b, a)])));
     sim.world().block(&directions, change);
 }

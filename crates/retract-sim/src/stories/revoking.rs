@@ -456,7 +456,8 @@ fn it_does_so_too_if_a_neighbour_answers_that_has_missed_the_revocation() {
         let (back, eve) = (29, Client::new(sim, "eve", Kind::Person));
         let other = neighbours(back)[0];
         let near = [neighbours(back), neighbours(other)].concat();
-        let witness = (0..back).find(|peer| !near.contains(peer)).unwrap();
+        // The first three are in its `--join`, so it dials them anyway.
+        let witness = (3..back).find(|peer| !near.contains(peer)).unwrap();
         sim.world().stop(back, false);
         cut_off(sim, &[other], 1);
         revoke(sim, witness, &eve).await;
