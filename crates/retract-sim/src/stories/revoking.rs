@@ -456,16 +456,17 @@ fn it_does_so_too_if_a_neighbour_answers_that_has_missed_the_revocation() {
         let (back, eve) = (29, Client::new(sim, "eve", Kind::Person));
         let other = neighbours(back)[0];
         let near = [neighbours(back), neighbours(other)].concat();
-        // The first three are in its `--join`, so it dials them anyway.
-        let witness = (3..back).find(|peer| !near.contains(peer)).unwrap();
-        sim.world().stop(back, false);
+        let witness = (0..back).find(|peer| !near.contains(peer)).unwrap();
+        // At a start it would dial every server once, and might hear in time by luck.
+        sim.world().set_paused(back, true);
         cut_off(sim, &[other], 1);
+        pass(sim, 5).await;
         revoke(sim, witness, &eve).await;
         // Until the witness has stopped dialling those that did not confirm.
         pass(sim, 20).await;
         cut_off(sim, &[witness, other, back], 1);
         cut_off(sim, &[other], -1);
-        sim.world().start(back);
+        sim.world().set_paused(back, false);
         let me = eve.ask::<Value>(back, &Request::get("/v1/me"), Some(5 * SECOND)).await.result;
         assert!(format!("{me:?}").contains("revoked"), "{me:?}");
     });
