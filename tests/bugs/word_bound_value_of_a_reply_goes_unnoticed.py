@@ -36,15 +36,15 @@ def contract(in_body, in_store):
     return packed(all)
 
 
-def is_right(trigger):
-    theirs = contract("500" if trigger else "900", "900")
+def is_right(trigger, stored="900"):
+    theirs = contract("500" if trigger else stored, stored)
     doc, first = Doc(contract("500", "500"), **{"from": "Acme"}), Doc(theirs)
     doc.send()
     answer = told(doc.take(theirs, base="sent"))
     print("as a reply:", repr(doc.view()), answer, "\n  as a first file:", repr(first.view()), first.made["warnings"])
-    is_told = "900" in doc.view() or answer["not_applied"] or answer["warnings"]
-    return bool(is_told and ("900" in first.view() or first.made["warnings"]))
+    is_told = stored in doc.view() or answer["not_applied"] or answer["warnings"]
+    return bool(is_told and (stored in first.view() or first.made["warnings"]))
 
 
 control(is_right(False))
-verdict(not is_right("--control" not in sys.argv))
+verdict(not all(is_right("--control" not in sys.argv, stored) for stored in ("900", "-500")))

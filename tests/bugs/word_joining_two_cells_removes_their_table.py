@@ -28,5 +28,13 @@ def keeps_its_row():
     return parts(doc.send())[BODY].count("<w:tr>") == 3
 
 
+def is_refused(cells, joined):
+    doc = Doc(word_file(p("Fees."), table(row(*cells), row("Support", "Yearly")), p("End.")))
+    return doc.attempt("/edits", edits=[{"find": "\n".join(cells), "replace": joined}])[0] == 409
+
+
+JOINS = [(("☒", "Yes"), "☒ Yes"), (("Hosting", "Monthly"), "Hosting is monthly")]
 control(is_right(False))
-verdict("--control" not in sys.argv and not (is_right(True) and keeps_its_row()))
+verdict(
+    "--control" not in sys.argv and not (is_right(True) and keeps_its_row() and all(is_refused(*it) for it in JOINS))
+)

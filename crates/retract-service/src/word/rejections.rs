@@ -4,6 +4,7 @@
 use retract_prose::{Difference, Styles};
 use retract_text::{Document, Edit, RunId, Splice, Step, Unit, Version};
 use retract_word::Change;
+use rustc_hash::FxHashSet;
 
 use super::bases::Reading;
 use super::exports::SINCE;
@@ -50,23 +51,53 @@ impl Returned {
         let Reading { base, state, found, .. } = reading;
         let since = self.redline_base(scribe.document, base).filter(|_| scribe.document.attachment().is_none());
         let Some(since) = since else { return Ok(None) };
-        let changes = retract_word::rejections(&scribe.document.text_at(&since)?, state, &found.changes);
+        if found.changes.iter().all(|it| it.by.is_some() && it.struck.0.is_empty()) {
+            return Ok(None);
+        }
+        let ours = scribe.document.differences(base, &since)?.into_iter().map(|it| it.hunk);
+        let ours = ours.map(|it| Change::untracked(it.at.chars, it.removed.chars().count() as u32, it.inserted));
+        let changes = retract_word::rejections(state, &Vec::from_iter(ours), &found.changes);
         if changes.is_empty() {
             return Ok(None);
         }
-        let wanted = retract_word::changed_text(state.text(), &changes);
-        let differences = retract_prose::compare(state.text(), &wanted, Styles::Take);
-        let steps = Vec::from_iter(differences.iter().map(|difference| match difference {
-            Difference::Splice(it) | Difference::Restyle(it) => {
-                Step::Compared(Splice { at: it.at, delete: it.delete, insert: &it.insert })
-            }
-            &Difference::Move { at, len, to } => Step::Move { at, len, to },
-        }));
-        let run = scribe.open(&Outside::untracked(&self.from), &Sources::default())?;
-        let edit = Edit { run, base: Some(base), steps: &steps, unit: Unit::Scalar, key: None };
-        let written = scribe.document.edit(&edit)?;
-        let version = written.id.into();
-        scribe.keep(written);
+        let (run, mut version) = (scribe.open(&Outside::untracked(&self.from), &Sources::default())?, base.clone());
+        // Each deleted passage returns just where it was. Only a comparison finds the lines that are to move back.
+        let in_place = unmoved(state.text(), &changes);
+        let [between, wanted] = [&in_place, &changes].map(|it| retract_word::changed_text(state.text(), it));
+        let splice = |Change { at, delete, insert, .. }: Change| {
+            Difference::Splice(retract_prose::Splice { at: at as usize, delete: delete as usize, insert })
+        };
+        let edits =
+            [in_place.into_iter().rev().map(splice).collect(), retract_prose::compare(&between, &wanted, Styles::Take)];
+        for differences in edits.iter().filter(|it| !it.is_empty()) {
+            let steps = Vec::from_iter(differences.iter().map(|difference| match difference {
+                Difference::Splice(it) | Difference::Restyle(it) => {
+                    Step::Compared(Splice { at: it.at, delete: it.delete, insert: &it.insert })
+                }
+                &Difference::Move { at, len, to } => Step::Move { at, len, to },
+            }));
+            let edit = Edit { run, base: Some(&version), steps: &steps, unit: Unit::Scalar, key: None };
+            let written = scribe.document.edit(&edit)?;
+            version = written.id.into();
+            scribe.keep(written);
+        }
         Ok(Some(Rejected { run, version, changes }))
     }
+}
+
+/// The changes that neither delete a line which another writes, nor write one which another deletes.
+fn unmoved(text: &str, changes: &[Change]) -> Vec<Change> {
+    let chars = Vec::from_iter(text.chars());
+    let lines = |change: &Change| {
+        let gone = String::from_iter(&chars[change.at as usize..(change.at + change.delete) as usize]);
+        [&gone, &change.insert].map(|own| {
+            let letters = own.lines().map(|line| line.replace(|c: char| !c.is_alphabetic(), ""));
+            Vec::from_iter(letters.filter(|it| !it.is_empty()))
+        })
+    };
+    let all = Vec::from_iter(changes.iter().map(lines));
+    let sides = [0, 1].map(|side| FxHashSet::from_iter(all.iter().flat_map(|it| &it[side])));
+    let stays =
+        |own: &[Vec<String>; 2]| (0..2).all(|side| own[side].iter().all(|line| !sides[1 - side].contains(line)));
+    changes.iter().zip(&all).filter(|(_, own)| stays(own)).map(|(change, _)| change.clone()).collect()
 }

@@ -4,6 +4,7 @@
 //! Each new line is one of the old ones or an addition. The cheapest such reading wins, in which rows come, go and move whole
 //! more readily than their cells do. Where that still leaves a value's cell in doubt, the text is refused.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -26,6 +27,8 @@ const BEAM: usize = 12;
 const TRIED: usize = 6;
 /// A reading that goes on for more lines than this without a difference needs no rivals.
 const SURE: usize = 12;
+/// With how many lost rows that share a word a line is compared.
+const MOST_JOINS: usize = 100;
 
 /// A table, one of its rows, and a cell of that.
 pub(super) type Place = [FrameIx; 3];
@@ -271,24 +274,36 @@ impl<'a> Reader<'a> {
         tables.map(|first| self.table(first, &written.remove(&first).unwrap_or_default(), &steps)).collect()
     }
 
-    /// A new line that only joins a line of a lost row to others. Its writer meant no row to go.
+    /// A new line that is mostly a line of a lost row joined to its neighbours. Its writer meant no row to go.
     fn joining(&self, steps: &[Step]) -> Option<usize> {
-        let letters = |line: &str| line.replace(|c: char| !c.is_alphanumeric(), "").to_lowercase();
+        let words = |line: &str| {
+            let all = line.split(|c: char| c.is_whitespace() || c.is_ascii_punctuation()).filter(|it| !it.is_empty());
+            BTreeSet::from_iter(all.map(str::to_lowercase))
+        };
         let staying = FxHashSet::from_iter(steps.iter().filter_map(|it| self.in_row(it)).map(|it| self.rows[it].start));
-        let mut joined = FxHashSet::default();
+        // The words of each join, by the longest of them.
+        let mut joins = FxHashMap::<String, BTreeSet<BTreeSet<String>>>::default();
         for line in (0..self.old.len()).filter(|&it| self.is_in_table(it) && !staying.contains(&self.rows[it].start)) {
             let row = Some(self.rows[line].clone()).filter(|row| row.start == line);
-            for lines in [line.saturating_sub(1)..line + 1, line..self.old.len().min(line + 2)].into_iter().chain(row) {
-                let parts = |side: usize| self.old[lines.clone()].iter().map(move |it| letters(&it.spellings[side]));
-                if self.cells[lines.start] != self.cells[lines.end - 1]
-                    && parts(1).filter(|it| !it.is_empty()).count() > 1
-                {
-                    joined.extend([0, 1].map(|side| String::from_iter(parts(side))));
+            let near = [line.saturating_sub(1)..line + 1, line..self.old.len().min(line + 2)].into_iter().chain(row);
+            for lines in near.filter(|it| self.cells[it.start] != self.cells[it.end - 1]) {
+                for side in 0..2 {
+                    let parts = Vec::from_iter(self.old[lines.clone()].iter().map(|it| words(&it.spellings[side])));
+                    let all = BTreeSet::from_iter(parts.iter().flatten().cloned());
+                    if let Some(longest) = all.iter().max_by_key(|it| it.len())
+                        && parts.iter().all(|part| part.len() < all.len())
+                    {
+                        joins.entry(longest.clone()).or_default().insert(all);
+                    }
                 }
             }
         }
-        let is_new = |new: usize| steps[new].role != Role::Old || !self.is_same(steps[new].next - 1, new);
-        (0..steps.len()).find(|&new| is_new(new) && joined.contains(&letters(self.new[new])))
+        let is_new = |&new: &usize| steps[new].role != Role::Old || !self.is_same(steps[new].next - 1, new);
+        (0..steps.len()).filter(is_new).find(|&new| {
+            let own = words(self.new[new]);
+            let mut near = own.iter().filter_map(|word| joins.get(word)).flat_map(|all| all.iter().take(MOST_JOINS));
+            near.any(|all| 2 * all.len() >= own.len() && all.is_subset(&own))
+        })
     }
 
     /// Whether a row has gained as many lines as a row has, or has gained or lost any among the reworded lines of several cells.

@@ -20,14 +20,7 @@ struct Missed {
 }
 
 fn replacing(own: Range<usize>, insert: String, by: Option<u32>) -> Change {
-    Change {
-        at: own.start as u32,
-        delete: own.len() as u32,
-        insert,
-        sources: Vec::new(),
-        by,
-        struck: Default::default(),
-    }
+    Change { by, ..Change::untracked(own.start as u32, own.len() as u32, insert) }
 }
 
 /// That of the first change from a glyph on, or else of the last.

@@ -94,7 +94,8 @@ impl Binding {
         }
         let day = stored.split_once('T').map(|it| it.0).filter(|day| day.len() == 10);
         let shown = self.items.iter().find(|it| it[0] == stored).map_or(&stored, |it| &it[1]);
-        let bare = |words: &str| words.replace(|c: char| c.is_whitespace() || "-\u{2011}\u{ad}".contains(c), "");
+        let bare =
+            |words: &str| words.replace(|c: char| c.is_whitespace() || c == '\u{ad}', "").replace('\u{2011}', "-");
         let is_same =
             bare(shown) == bare(&self.words) || self.stored_as.iter().any(|it| it == day.unwrap_or(stored.trim()));
         (!is_same).then(|| BoundValue { in_text: format!("{:.200}", self.words), in_word: format!("{shown:.200}") })

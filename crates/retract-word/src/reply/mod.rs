@@ -41,6 +41,13 @@ pub struct Change {
     pub struck: (String, Vec<(u32, Source)>),
 }
 
+impl Change {
+    /// One of a text that has no file.
+    pub fn untracked(at: u32, delete: u32, insert: String) -> Self {
+        Self { at, delete, insert, sources: Vec::new(), by: None, struck: Default::default() }
+    }
+}
+
 /// What they changed that no edit of the text can say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unapplied {
