@@ -96,3 +96,17 @@ fn what_crossed_a_late_key_is_known_from_writing_it() {
         assert!(count == 0 || keys <= 4, "{count} steps, although its editor had asked before");
     });
 }
+
+#[test]
+fn it_takes_no_walk_to_tell_that_a_keys_base_is_near_unless_a_revert_has_crossed_it() {
+    let mut document = created(CLAUSE);
+    let (agent, lee, original) = (document.start("agent"), document.start("lee"), document.version());
+    (0..6).for_each(|_| _ = type_phrase(&mut document, agent, 23));
+    document.splice(lee, 1, 0, "h");
+    let base = document.version();
+    (2..6).for_each(|at| _ = document.splice(lee, at, 0, "h"));
+    assert_eq!(steps(|| assert!(!document.is_far_to_edit(&base))), 0);
+    assert!(document.is_far_to_edit(&original));
+    document.take_back(agent);
+    assert!(document.is_far_to_edit(&base));
+}
