@@ -31,6 +31,7 @@
 
 mod accepting;
 mod anchor;
+mod apart;
 mod attributes;
 mod change;
 mod checkout;
