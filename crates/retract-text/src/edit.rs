@@ -2,7 +2,7 @@
 
 use smallvec::smallvec;
 
-use crate::checkout::{Checkout, Standing, Trail, View, Watch};
+use crate::checkout::{Checkout, Standing, View, Watch};
 use crate::codec::Bytes;
 use crate::draft::Draft;
 use crate::history::graph::Lvs;
@@ -140,11 +140,11 @@ impl Document {
         splice: Option<Splice>,
         write: impl FnOnce(Draft) -> Change,
     ) -> Written {
-        let (first, mut trail) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Trail::default());
+        let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
         let mut keeps_way = self.keeps_way_back(footing);
         let checkout = self.pool.checkout(footing.seat, &mut self.present);
         let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
-        let watch = if at_present || footing.seat.is_some() { Watch::Trail(&mut trail) } else { Watch::Nothing };
+        let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
         let change = write(Draft::new(&mut self.history, checkout, footing, watch));
         if splice.is_some_and(|splice| footing.has_second_copy(&self.history, &splice, change.id())) {
             // A draft cannot be taken out, and a history with one change twice cannot be sent. A replay skips it.
@@ -152,16 +152,15 @@ impl Document {
             return Written::retry(change.id());
         }
         match footing.seat {
-            Some(spare) => self.pool.note_draft(spare, &self.history, &trail),
+            Some(spare) => self.pool.note_draft(spare, &self.history),
             None if self.present.has_guessed() => {
                 (self.present, at_present, keeps_way) = (Checkout::of(&self.history), false, false);
-                self.pool.forget_present();
             }
             None => {}
         }
         if !at_present {
             // The patches must fit the present text, so step to it without this change and then add the change.
-            trail = Trail::default();
+            patches.clear();
             self.present.catch_up(&self.history);
             if keeps_way {
                 let mut crossed = Patches::new();
@@ -169,11 +168,10 @@ impl Document {
                 self.keep_way_from(change.id(), crossed);
             }
             self.present.look_at(&self.history, smallvec![first], &mut Watch::Nothing);
-            self.present.look_at(&self.history, Cuts::new(), &mut Watch::Trail(&mut trail));
+            self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut patches));
         }
-        self.pool.note_change(&self.history, &trail);
         self.pool.age(self.history.graph.len);
-        Written { id: change.id(), change: Some(change), patches: trail.patches(&self.history) }
+        Written { id: change.id(), change: Some(change), patches }
     }
 
     /// Whether steps at `base` carry on from where an agent's run stood when a revert took that back.

@@ -26,10 +26,7 @@ impl Document {
         }
         match self.knows_way_from(version).then(|| self.pool.crossed.take()).flatten() {
             Some((.., patches)) => Ok(patches),
-            None => {
-                let heads = self.history.find_version(version)?;
-                Ok(self.patches_from_spare(&heads).unwrap_or_else(|| self.patches_beyond(self.history.cuts(&heads))))
-            }
+            None => Ok(self.patches_beyond(self.cuts_at(version)?)),
         }
     }
 

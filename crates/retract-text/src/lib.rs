@@ -31,7 +31,6 @@
 
 mod accepting;
 mod anchor;
-mod apart;
 mod attributes;
 mod change;
 mod checkout;

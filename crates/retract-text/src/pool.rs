@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::apart::Apart;
-use crate::checkout::{Checkout, Trail, View, Watch};
+use crate::checkout::{Checkout, View, Watch};
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Outlook, Way};
 use crate::local::{Lv, Op, Ops, RunIx};
@@ -28,8 +27,8 @@ const PATIENCE: u32 = if cfg!(test) { 128 } else { 20_000 };
 const NEAR: u32 = if cfg!(test) { 2 } else { 8 };
 /// Stepping over fewer operations than this takes a millisecond or two.
 const FAR: u32 = if cfg!(test) { 50 } else { 30_000 };
-/// Up to so many operations, the present steps to a key whose editor asks what has crossed it. That answers both.
-const CROSSED: u32 = if cfg!(test) { 16 } else { 64 };
+/// A key that so many operations have crossed is late for another reason than the way to its editor and back.
+const CROSSED: u32 = if cfg!(test) { 40 } else { 5_000 };
 /// About how many operations are copied, or passed on the way back from the present, in the time of one step or of one
 /// look at a parent.
 const COPIED_PER_STEP: u32 = 20;
@@ -50,8 +49,6 @@ pub struct Spare {
     /// How many operations the document held when it was last used.
     used_at: u32,
     owner: Arc<()>,
-    /// From when an editor has asked for the way from it to the present.
-    apart: Option<Apart>,
 }
 
 /// Which checkout: a spare's index, or `None` for the present.
@@ -86,11 +83,7 @@ impl Spare {
         self.checkout.catch_up(history);
         (self.heads, self.shown) = (Lvs::from_slice(heads), (self.shown + way.gained).saturating_sub(way.lost));
         self.used_at = history.graph.len;
-        let Some(apart) = &mut self.apart else { return self.checkout.shift(history, &way.cuts, &mut Watch::Nothing) };
-        let mut trail = Trail::default();
-        let leaves = self.checkout.shift(history, &way.cuts, &mut Watch::Trail(&mut trail));
-        apart.note(&trail);
-        leaves
+        self.checkout.shift(history, &way.cuts, &mut Watch::Nothing)
     }
 }
 
@@ -130,28 +123,9 @@ impl Pool {
         seat.map_or(present, |index| &mut self.spares[index].checkout)
     }
 
-    /// For when the present has been built anew.
-    pub fn forget_present(&mut self) {
-        self.spares.iter_mut().for_each(|spare| spare.apart = None);
-    }
-
-    /// Whether [`Self::note_change`] has anyone to tell.
-    #[inline]
-    pub fn follows_present(&self) -> bool {
-        self.spares.iter().any(|spare| spare.apart.is_some())
-    }
-
-    /// Notes what the history's newest change has done to the present text.
-    pub fn note_change(&mut self, history: &History, trail: &Trail) {
-        for spare in &mut self.spares {
-            spare.apart.take_if(|apart| !apart.note_change(history.graph.change_of(history.graph.len - 1), trail));
-        }
-    }
-
-    /// Notes that a spare shows the history's newest change too, which was drafted on it and did this to its text.
-    pub fn note_draft(&mut self, index: usize, history: &History, trail: &Trail) {
+    /// Notes that a spare shows the history's newest change too, which was drafted on it.
+    pub fn note_draft(&mut self, index: usize, history: &History) {
         let (spare, change) = (&mut self.spares[index], history.graph.change_of(history.graph.len - 1));
-        spare.apart.iter_mut().for_each(|apart| apart.note(trail));
         (spare.heads, spare.shown) = (Lvs::from_slice(&[change.end - 1]), spare.shown + change.len() as u32);
         if spare.checkout.has_guessed() {
             self.spares.remove(index);
@@ -257,37 +231,13 @@ impl Document {
         seat
     }
 
-    /// The patches from a version to the present, if it is that of the newest change, and a spare shows that or its parents.
-    pub(crate) fn patches_from_spare(&mut self, heads: &[Lv]) -> Option<Patches> {
-        let (history, graph) = (&self.history, &self.history.graph);
-        (heads == [graph.len.checked_sub(1)?] && heads != &graph.heads[..]).then_some(())?;
-        let (change, parents) = (graph.change_of(heads[0]), graph.parents(heads[0]));
-        let spare = self.pool.spares.iter_mut().find(|spare| spare.heads[..] == *heads || spare.heads == parents)?;
-        if spare.heads == parents {
-            let last = graph.op(heads[0]);
-            let cuts = Cuts::from_slice(&[Op { seq: last.seq + 1, ..last }]);
-            spare.step(history, &Way { cuts, gained: change.len() as u32, ..Way::default() }, heads);
-        }
-        if let Some(patches) =
-            spare.apart.as_mut().and_then(|it| it.patches(&spare.checkout, self.present.view(history)))
-        {
-            return Some(patches);
-        }
-        let (mut way, order) = (Trail::default(), self.present.rearrangements());
-        self.present.look_at(history, spare.checkout.cuts().clone(), &mut Watch::Nothing);
-        self.present.look_at(history, Cuts::new(), &mut Watch::Trail(&mut way));
-        let is_in_order = order == self.present.rearrangements();
-        spare.apart = is_in_order.then(|| Apart::new(&way, &spare.checkout, self.present.view(history)));
-        Some(way.patches(history))
-    }
-
     /// Adds an operation without parents to what a checkout shows.
     pub(crate) fn show_too(&mut self, seat: Seat, op: Op) {
         let (history, after) = (&self.history, Op { seq: op.seq + 1, ..op });
         self.pool.checkout(seat, &mut self.present).shift(history, &[after], &mut Watch::Nothing);
         if let Some(spare) = seat.map(|index| &mut self.pool.spares[index]) {
             spare.heads.push(history.lv(op));
-            (spare.shown, spare.apart) = (spare.shown + 1, None);
+            spare.shown += 1;
         }
     }
 
@@ -308,7 +258,7 @@ impl Document {
     pub fn spare(&self) -> Spare {
         let (graph, owner) = (&self.history.graph, self.pool.identity.clone());
         let (checkout, heads) = (self.present.clone(), graph.heads.clone());
-        Spare { checkout, heads, shown: graph.len, debt: 0, used_at: graph.len, owner, apart: None }
+        Spare { checkout, heads, shown: graph.len, debt: 0, used_at: graph.len, owner }
     }
 
     /// Adds a spare to the pool, unless it comes from another `Document` value.

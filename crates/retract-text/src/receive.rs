@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::change::{Header, Place, WireOp};
-use crate::checkout::{Trail, Unsettled, Watch};
+use crate::checkout::{Unsettled, Watch};
 use crate::codec::Reader;
 use crate::history::graph::Lvs;
 use crate::history::{Path, Resolver};
@@ -93,17 +93,12 @@ impl Document {
         if let Some(key) = key.take_if(|_| !self.history.chain(path.chain).edits_text) {
             self.history.add_key(self.history.graph.len - 1, key);
         }
-        let (mut trail, mut unsettled) = (self.pool.follows_present().then(Trail::default), Unsettled::new());
-        let mut watch = trail.as_mut().map_or_else(|| Watch::patches(patches), Watch::Trail);
+        let (mut watch, mut unsettled) = (Watch::patches(patches), Unsettled::new());
         for operation in operations {
             let pushed = self.history.push(path.chain, operation);
             self.present.apply(&self.history, pushed, operation, &mut unsettled, &mut watch);
         }
         self.present.finish(&self.history, unsettled, &mut watch);
-        if let Some(trail) = trail {
-            *patches = trail.patches(&self.history);
-            self.pool.note_change(&self.history, &trail);
-        }
         self.history.seal(path, parents, id, key, verbatim);
         self.pool.age(self.history.graph.len);
     }

@@ -146,7 +146,6 @@ pub(crate) struct Checkout {
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
     guessed: bool,
     absences: absence::Absences,
-    rearrangements: u32,
 }
 
 impl Checkout {
@@ -196,11 +195,6 @@ impl Checkout {
     #[inline(always)]
     pub fn warm_for_change(&self) -> u32 {
         self.tree.warm_root() ^ self.marks.warm() ^ self.pieces().map_or(0, pieces::Pieces::warm) ^ self.known
-    }
-
-    /// How often moves have come or gone. It wraps.
-    pub fn rearrangements(&self) -> u32 {
-        self.rearrangements
     }
 
     pub fn has_guessed(&self) -> bool {

@@ -141,7 +141,6 @@ impl Checkout {
         let (standings, Some(arrangement)) = (&self.standings, &mut self.arrangement) else { return };
         let in_effect = |op: crate::local::Op| standings[op.chain as usize].at(op.seq).0 == Standing::InEffect;
         let Some(order) = arrangement.arrange(history, in_effect) else { return };
-        self.rearrangements = self.rearrangements.wrapping_add(1);
         let pieces = &mut arrangement.pieces;
         let seams = order.windows(2).filter(|pair| pieces.rank(pair[0].0) + 1 != pieces.rank(pair[1].0));
         self.stirred.extend(seams.map(|pair| Slots::from(pieces.marker(pair[1].0))));

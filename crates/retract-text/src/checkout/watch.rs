@@ -1,6 +1,5 @@
 //! Records which slots appear and disappear, as patches for editors or as hunks for people.
 
-use super::View;
 use super::rearrange::Flip;
 use super::rewrites::Rewrites;
 use crate::history::History;
@@ -34,16 +33,6 @@ impl Trail {
         self.0.iter().filter_map(|event| if let Event::Flip(flip) = *event { Some(flip) } else { None })
     }
 
-    pub fn flipped(&self) -> impl Iterator<Item = Slots> {
-        self.flips().map(|flip| flip.slots)
-    }
-
-    pub fn patches(&self, history: &History) -> Patches {
-        let mut patches = Patches::new();
-        self.tell(0, history, &mut Watch::patches(&mut patches));
-        patches
-    }
-
     pub fn tell(&self, from: usize, history: &History, watch: &mut Watch) {
         for event in &self.0[from..] {
             match *event {
@@ -51,29 +40,6 @@ impl Trail {
                 Event::Move(ref slots, from, to) => watch.note_move(history, slots, from, to),
             }
         }
-    }
-}
-
-impl View<'_> {
-    /// The way to this text from one that is in the same order, and differs in whether some slots show.
-    pub fn patches_flipping(self, all: impl ExactSizeIterator<Item = Slots>) -> Patches {
-        let mut flips = Vec::with_capacity(all.len() + all.len() / 2);
-        for mut rest in all {
-            while !rest.is_empty() {
-                let point = self.point_before(rest.first());
-                let own = self.fragment(point.at);
-                let slots = Slots { end: rest.end.min(own.slots.end), ..rest };
-                let (size, at) = (own.measure(slots.len()), self.offset_of(point));
-                flips.push(Flip { slots, size, shown: own.visible(), at });
-                rest.start = slots.end;
-            }
-        }
-        // What is hidden at an offset comes before what shows there. Among hidden slots the order makes no difference.
-        flips.sort_unstable_by_key(|flip| (flip.at.chars, flip.shown));
-        let mut patches = Patches::with_capacity(flips.len());
-        let mut watch = Watch::patches(&mut patches);
-        flips.into_iter().for_each(|flip| watch.note(self.history, flip));
-        patches
     }
 }
 

@@ -110,35 +110,3 @@ fn it_takes_no_walk_to_tell_that_a_keys_base_is_near_unless_a_revert_has_crossed
     document.take_back(agent);
     assert!(document.is_far_to_edit(&base));
 }
-
-/// Forty writers type in turn, each in a line of their own and `lag` keys behind. Gives the steps for a key and its answer.
-fn steps_of_exact_keys(lag: usize) -> u64 {
-    const WRITERS: usize = 40;
-    const ROUNDS: usize = 12;
-    let line = format!("{CLAUSE}\n");
-    let mut document = created(&line.repeat(WRITERS));
-    let runs = Vec::from_iter((0..WRITERS).map(|_| document.start("lawyer")));
-    let (mut versions, mut all) = (vec![document.version()], 0);
-    for key in 0..WRITERS * ROUNDS {
-        let (writer, round, seen) = (key % WRITERS, key / WRITERS, key.saturating_sub(lag));
-        let at = writer * line.len() + writer * (seen / WRITERS) + writer.min(seen % WRITERS) + 23 + round;
-        let (splice, mut answer) =
-            (Splice { at, delete: 0, insert: &PHRASE[(writer + round) % PHRASE.len()..][..1] }, None);
-        all += steps(|| {
-            let written = Version::from(document.splices(runs[writer], Some(&versions[seen]), &[splice]).id);
-            answer = Some((document.patches_since(&written).unwrap(), written));
-        });
-        let (crossed, written) = answer.unwrap();
-        assert_eq!(crossed, document.clone().patches_since(&written).unwrap(), "key {key}");
-        versions.push(document.version());
-    }
-    assert!(document.text().starts_with("The Supplier shall pay without any each"));
-    document.assert_invariants();
-    all / (WRITERS * ROUNDS) as u64
-}
-
-#[test]
-fn a_key_and_what_crossed_it_take_few_more_steps_however_late_the_key_is() {
-    let [prompt, late] = [3, 39].map(steps_of_exact_keys);
-    assert!(late < prompt + 36 * 6, "{late} steps for a late key, and {prompt} for a prompt one");
-}

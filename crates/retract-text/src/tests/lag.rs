@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::replica::{created, fresh, typed};
 use super::{STEPS, steps};
 use crate::local::{Operation, Origins};
-use crate::{ChangeId, Document, Edit, Patch, RunId, Size, Splice, Step, Unit, Version};
+use crate::{ChangeId, Document, Edit, RunId, Splice, Unit, Version};
 
 struct Writer {
     run: RunId,
@@ -48,50 +48,6 @@ fn outlooks_and_spares_give_the_same_changes_as_the_whole_walk() {
             written.id
         });
     }
-}
-
-#[test]
-fn a_spare_tells_what_crossed_a_key_through_moves_reverts_and_soft_spaces() {
-    let mut followed = 0;
-    for seed in 0..40 {
-        let (mut rng, mut agents, mut reverts) = (Rng::with_seed(seed), Vec::new(), Vec::new());
-        type_behind(seed, [10, 30][seed as usize % 2], 120, |document, run, base| {
-            let len = document.size().chars as usize;
-            match rng.u8(..24) {
-                0..3 => {
-                    let (agent, at) = (document.start("agent"), rng.usize(..=len));
-                    document.splice(agent, at, rng.usize(..6).min(len - at), "net 30 ");
-                    agents.push(agent);
-                }
-                3 if len > 8 => {
-                    let (run, steps) =
-                        (document.start("agent"), &[Step::Move { at: rng.usize(1..len - 4), len: 4, to: 0 }]);
-                    document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
-                    agents.push(run);
-                }
-                4 | 5 => reverts.extend(agents.pop().map(|agent| document.take_back(agent))),
-                6 => _ = reverts.pop().map(|revert| document.bring_back(revert)),
-                _ => {}
-            }
-            let len = document.text_at(base).unwrap().chars().count();
-            let (at, insert) = (rng.usize(..=len), ["a", "e", " ", "👩", "due ", ""][rng.usize(..6)]);
-            let delete = if insert.is_empty() { rng.usize(1..3).min(len - at) } else { 0 };
-            let id = document.splices(run, Some(base), &[Splice { at, delete, insert }]).id;
-            let (mut forgetful, patches) = (document.clone(), document.patches_since(&id.into()).unwrap());
-            let mut text = Vec::from_iter(forgetful.text_at(&id.into()).unwrap().chars());
-            for Patch { at, delete, insert, .. } in &patches {
-                let range = at.chars as usize..(at.chars + delete.chars) as usize;
-                assert_eq!(Size::of(&String::from_iter(&text[..range.start])), *at, "seed {seed}");
-                assert_eq!(Size::of(&String::from_iter(text.splice(range, insert.chars()))), *delete, "seed {seed}");
-            }
-            assert_eq!(String::from_iter(text), document.text(), "seed {seed}");
-            let deleted = |all: &[Patch]| all.iter().map(|it| it.delete.chars).sum::<u32>();
-            assert!(deleted(&patches) <= deleted(&forgetful.patches_since(&id.into()).unwrap()), "seed {seed}");
-            followed += u32::from(document.pool.follows_present());
-            id
-        });
-    }
-    assert!(followed > 1_000, "a spare followed the present after only {followed} keys");
 }
 
 #[test]
