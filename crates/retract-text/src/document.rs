@@ -226,5 +226,6 @@ impl Document {
             + 40 * history.keys.len()
             + 800 * history.chains.len()
             + 32 * history.graph.len.min(1024) as usize
+            + history.hashes.memory_bytes()
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::{Scene, shifted};
+use super::{Scene, chars_of, shifted};
 use crate::compare::{mix, plain};
 use crate::{holds_sentence, sentences, values};
 
@@ -62,7 +62,7 @@ impl Text {
         if breaks.take(fewest).count() + 1 < fewest {
             return None;
         }
-        let chars: Vec<char> = text.chars().collect();
+        let chars = chars_of(text);
         let key = |value: &[char]| value.iter().fold(0, |hash, &c| mix(hash, plain(c).to_ascii_lowercase().into()));
         let values: Vec<_> = values(&chars).map(|value| (key(&chars[value.clone()]), value)).collect();
         (values.len() >= fewest).then_some(Self { chars, values })

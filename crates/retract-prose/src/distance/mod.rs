@@ -33,7 +33,7 @@ mod numbering;
 pub(crate) mod references;
 mod terms;
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::ops::Range;
 
 use crate::numbers::NUMBER_REACH;
@@ -133,12 +133,12 @@ pub struct Mark {
 /// that removes them and one that restores them.
 pub fn breaks(revert: &[Hunk], aftermath: &dyn Aftermath) -> Vec<Mark> {
     let scene = Scene { revert, aftermath, others: OnceCell::new(), whole: OnceCell::new() };
-    let numerals: Vec<Window> = scene.windows_on_numerals(revert.iter()).collect();
-    let renumbered = numbering::changes(&numerals);
+    let own = Numerals::among(&scene, revert.iter());
+    let theirs = LazyCell::new(|| Numerals::among(&scene, scene.unaware()));
     let found = [
         (Why::Copied, copies::find(&scene)),
-        (Why::Numbering, numbering::find(&scene, &renumbered)),
-        (Why::Reference, references::find(&scene, &numerals, &renumbered)),
+        (Why::Numbering, numbering::find(&scene, &own, &theirs)),
+        (Why::Reference, references::find(&scene, &own, &theirs)),
         (Why::Term, terms::find(&scene)),
         (Why::Markup, markup::find(&scene)),
     ];
@@ -175,7 +175,7 @@ impl Scene<'_> {
     fn whole(&self) -> &(String, Vec<char>) {
         self.whole.get_or_init(|| {
             let text = self.aftermath.text(0..self.aftermath.length());
-            let chars = text.chars().collect();
+            let chars = chars_of(&text);
             (text, chars)
         })
     }
@@ -183,7 +183,7 @@ impl Scene<'_> {
     /// As much of a range as lies within the text.
     fn read(&self, range: Range<usize>) -> Vec<char> {
         let end = range.end.min(self.aftermath.length());
-        self.aftermath.text(range.start.min(end)..end).chars().collect()
+        chars_of(&self.aftermath.text(range.start.min(end)..end))
     }
 
     fn window<'h>(&self, hunk: &'h Hunk) -> Window<'h> {
@@ -191,11 +191,19 @@ impl Scene<'_> {
         let now = self.read(start..hunk.range.end + NUMBER_REACH);
         Window { hunk, start, before: without(&now, start, [hunk]), now }
     }
+}
 
-    /// The surroundings of those hunks that could change a clause number or a citation.
-    fn windows_on_numerals<'h>(&self, hunks: impl Iterator<Item = &'h Hunk>) -> impl Iterator<Item = Window<'h>> {
+/// The surroundings of those of some hunks that could change a clause number or a citation, and what they did to numbers.
+struct Numerals<'h> {
+    windows: Vec<Window<'h>>,
+    changes: numbering::Changes,
+}
+
+impl<'h> Numerals<'h> {
+    fn among(scene: &Scene, hunks: impl Iterator<Item = &'h Hunk>) -> Self {
         let may_number = |hunk: &&Hunk| numbering::may_number(&hunk.now) || numbering::may_number(&hunk.before);
-        hunks.filter(may_number).map(|hunk| self.window(hunk))
+        let windows = Vec::from_iter(hunks.filter(may_number).map(|hunk| scene.window(hunk)));
+        Self { changes: numbering::changes(&windows), windows }
     }
 }
 
@@ -219,6 +227,18 @@ fn without<'h>(text: &[char], start: usize, hunks: impl IntoIterator<Item = &'h 
     }
     result.extend(&text[done - start..]);
     result
+}
+
+/// Prose is nearly all ASCII, which needs no decoding.
+fn chars_of(mut text: &str) -> Vec<char> {
+    const BLOCK: usize = 64;
+    let mut chars = Vec::with_capacity(text.len());
+    while !text.is_empty() {
+        let block;
+        (block, text) = text.split_at(text.ceil_char_boundary(BLOCK));
+        if block.is_ascii() { chars.extend(block.bytes().map(char::from)) } else { chars.extend(block.chars()) }
+    }
+    chars
 }
 
 fn overlap(a: &Range<usize>, b: &Range<usize>) -> bool {

@@ -1,10 +1,10 @@
 //! Clause and list numbers that a revert leaves doubled or out of sequence.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Scene, Window, shifted, without};
+use super::{Numerals, Scene, Window, shifted, without};
 use crate::numbers::{clause_number, is_numeral};
 use crate::outline::is_digit;
 use crate::words::{is_letter, is_line_end};
@@ -27,6 +27,10 @@ pub(super) struct Number {
 pub(super) fn may_number(text: &str) -> bool {
     let is_short_numeral = |word: &str| {
         let mut chars = [' '; 7];
+        if word.len() > 2 && !matches!(word.as_bytes()[0].to_ascii_lowercase(), b'0'..=b'9' | b'i' | b'v' | b'x' | b'l')
+        {
+            return false;
+        }
         chars.iter_mut().zip(word.chars()).for_each(|(slot, c)| *slot = c);
         word.len() <= chars.len() && is_numeral(&chars[..word.len()])
     };
@@ -103,8 +107,8 @@ fn cancel(a: &mut Vec<Number>, b: &mut Vec<Number>, key: fn(&Number) -> (String,
 }
 
 /// A flaw is the revert's only if the line had none before it, and none without others' edits.
-pub(super) fn find(scene: &Scene, renumbered: &Changes) -> Vec<Range<usize>> {
-    if !renumbered.any || !changes(&scene.windows_on_numerals(scene.unaware()).collect::<Vec<_>>()).any {
+pub(super) fn find<'h>(scene: &Scene, own: &Numerals, theirs: &impl Deref<Target = Numerals<'h>>) -> Vec<Range<usize>> {
+    if !own.changes.any || !theirs.changes.any {
         return Vec::new();
     }
     let text = &scene.whole().1;

@@ -1,12 +1,12 @@
 //! Citations that no longer point at the clause that their writer meant.
 
 use std::cell::OnceCell;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use rustc_hash::FxHashMap;
 
-use super::numbering::{self, Changes, Number};
-use super::{Scene, Window, overlap, shifted};
+use super::numbering::{self, Number};
+use super::{Numerals, Scene, Window, overlap, shifted};
 use crate::numbers::is_numeral;
 use crate::outline::{level_word, names_attachment};
 use crate::sentences::trim_start;
@@ -24,15 +24,13 @@ struct Citation {
     items: Vec<String>,
 }
 
-pub(super) fn find(scene: &Scene, numerals: &[Window], renumbered: &Changes) -> Vec<Range<usize>> {
-    let restored: Vec<Citation> = numerals.iter().flat_map(written_in).collect();
-    if restored.is_empty() && renumbered.gone.is_empty() {
-        return Vec::new();
+pub(super) fn find<'h>(scene: &Scene, own: &Numerals, theirs: &impl Deref<Target = Numerals<'h>>) -> Vec<Range<usize>> {
+    let (restored, mut marks) = (Vec::from_iter(own.windows.iter().flat_map(written_in)), Vec::new());
+    if !own.changes.gone.is_empty() {
+        marks = stale(scene, theirs.windows.iter().flat_map(written_in), &own.changes.gone);
     }
-    let theirs: Vec<Window> = scene.windows_on_numerals(scene.unaware()).collect();
-    let mut marks = stale(scene, theirs.iter().flat_map(written_in), &renumbered.gone);
     if !restored.is_empty() {
-        marks.extend(stale(scene, restored.into_iter(), &numbering::changes(&theirs).gone));
+        marks.extend(stale(scene, restored.into_iter(), &theirs.changes.gone));
     }
     marks
 }

@@ -40,8 +40,14 @@ pub(super) fn level(word: &str) -> Option<(usize, &'static str)> {
 
 /// The level that some letters name, in lower case.
 pub(crate) fn level_word(letters: &[char]) -> Option<&'static str> {
-    let word = caseless_key(&String::from_iter(letters.iter().take(LONGEST_WORD)));
-    RANKS.get_key_value(&word[..]).map(|(known, _)| *known)
+    let (letters, mut bytes) = (&letters[..letters.len().min(LONGEST_WORD)], [0; LONGEST_WORD]);
+    let known = |word: &str| RANKS.get_key_value(word).map(|(known, _)| *known);
+    if !letters.iter().all(char::is_ascii) {
+        return known(&caseless_key(&String::from_iter(letters)));
+    }
+    // Every word of a text may be asked about.
+    bytes.iter_mut().zip(letters).for_each(|(byte, c)| *byte = c.to_ascii_lowercase() as u8);
+    known(str::from_utf8(&bytes[..letters.len()]).ok().filter(|word| word.len() > 1)?)
 }
 
 /// Whether a [`level_word`] names a part that is numbered apart from the clauses.

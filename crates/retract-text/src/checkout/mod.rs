@@ -77,6 +77,7 @@ mod live;
 mod marks;
 mod moves;
 mod order;
+mod passing;
 mod pieces;
 mod rearrange;
 mod restore;

@@ -170,17 +170,20 @@ impl<'a> View<'a> {
 
     /// The slots of a range of the text, fragment by fragment. Hidden text in between is jumped over.
     #[inline]
-    pub fn each_visible(&self, Range { mut start, end }: Range<u32>, mut visit: impl FnMut(Slots)) {
-        let mut last = None;
-        while start < end {
-            let next = last.and_then(|at| self.next(at)).filter(|&at| self.tree.get(at).visible());
-            let next = next.map(|at| Point { at, n: self.tree.get(at).slots.start });
-            let Point { at, n } = next.unwrap_or_else(|| self.slot_at(start).1);
-            let first = Slot { chain: self.tree.get(at).slots.chain, n };
-            let len = (self.tree.get(at).slots.end - first.n).min(end - start);
-            visit(Slots { chain: first.chain, start: first.n, end: first.n + len });
-            (last, start) = (Some(at), start + len);
-        }
+    pub fn each_visible(&self, text: Range<u32>, mut visit: impl FnMut(Slots)) {
+        self.shown_in(text).for_each(|(_, slots)| visit(slots));
+    }
+
+    /// The same, each with its fragment.
+    #[inline]
+    pub fn shown_in(self, text: Range<u32>) -> impl Iterator<Item = (Cursor, Slots)> + 'a {
+        let (mut shown, mut left) = (self.shown_from(text.start, true), text.len() as u32);
+        std::iter::from_fn(move || {
+            let (at, mut slots) = (left > 0).then(|| shown.next())??;
+            slots.end = slots.start + slots.len().min(left);
+            left -= slots.len();
+            Some((at, slots))
+        })
     }
 
     /// An offset within the text or at its end, in characters. `None` if it is inside a surrogate pair.

@@ -1,11 +1,12 @@
 //! The hash of every change, without storing one for each.
 //!
 //! History is cut into blocks. A hash is kept for good only if a later block names it, so any block can be encoded and
-//! hashed again by itself. The newest hashes are kept too, because new changes name those.
+//! hashed again by itself. The newest hashes are kept too, because new changes and reports name those.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::chain::Tip;
@@ -18,6 +19,7 @@ use crate::{ChangeId, Hash, Key};
 
 const BLOCK: u32 = if cfg!(test) { 8 } else { 1024 };
 const REHASHED_BLOCKS: usize = 12;
+const MOST_FINISHED_BLOCKS: usize = if cfg!(test) { 3 } else { 128 };
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hashes {
@@ -26,6 +28,8 @@ pub(crate) struct Hashes {
     /// A ring of the last block's worth of hashes since `recent_from`.
     recent: Vec<Hash>,
     recent_from: Lv,
+    /// The last rounds of that ring, the latest first, each by its first operation. Copies share them.
+    finished: VecDeque<(Lv, Arc<[Hash]>)>,
     /// Operations from here on belong to a change that is still being written.
     sealed: Lv,
     /// The hash of that change, if it is known already.
@@ -82,6 +86,20 @@ impl Hashes {
         }
     }
 
+    /// The first operation of the ring's round that holds a change.
+    fn round_of(&self, change: Lv) -> Lv {
+        change - (change - self.recent_from) % BLOCK
+    }
+
+    fn finished(&self, change: Lv) -> Option<Hash> {
+        let (start, round) = self.finished.get(self.finished.partition_point(|&(start, _)| start > change))?;
+        round.get((change - start) as usize).copied()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Hash>() * BLOCK as usize * self.finished.len()
+    }
+
     #[inline]
     fn push(&mut self, change: Lv, hash: Hash) {
         let index = ((change - self.recent_from) % BLOCK) as usize;
@@ -109,7 +127,21 @@ impl History {
 
     fn old_hash(&self, change: Lv) -> Hash {
         let tip = self.chain(self.graph.op(change).chain).tip.filter(|tip| tip.lv == change).map(|tip| tip.hash);
-        tip.or_else(|| self.hashes.pinned(change)).unwrap_or_else(|| self.rehash(change))
+        tip.or_else(|| self.hashes.finished(change).or(self.hashes.pinned(change)))
+            .unwrap_or_else(|| self.rehash(change))
+    }
+
+    /// Keeps the ring's round, and as many as other runs have written in it. A report names those who wrote during a run,
+    /// and the more they are, the further back that began.
+    #[cold]
+    fn finish_round(&mut self) {
+        let (graph, hashes) = (&self.graph, &mut self.hashes);
+        let start = hashes.round_of(hashes.sealed - 1);
+        let writers = FxHashSet::from_iter(graph.segments.iter_from(graph.segment_of(start)).map(|it| it.chain));
+        // A few rounds with fewer writers, as when a backlog arrives run by run, drop only a few.
+        let most = (writers.len() - 1).max(hashes.finished.len().saturating_sub(1)).min(MOST_FINISHED_BLOCKS);
+        hashes.finished.push_front((start, hashes.recent[..].into()));
+        hashes.finished.truncate(most);
     }
 
     fn rehash(&self, change: Lv) -> Hash {
@@ -183,6 +215,10 @@ impl History {
             self.pin(prev);
         }
         parents.iter().filter(|&&parent| parent < block_start).for_each(|&parent| self.pin(parent));
+        let hashes = &self.hashes;
+        if hashes.sealed > hashes.recent_from && hashes.round_of(lv) >= hashes.sealed {
+            self.finish_round();
+        }
         self.hashes.push(lv, id.hash);
         self.chains[path.chain as usize].tip = Some(Tip { seq: id.seq, lv, hash: id.hash });
         if path.seq == 1 {

@@ -14,7 +14,7 @@ use super::repeats::Repeats;
 use super::scene::{STRETCH_STEPS, Scene, Scope, Touched, without};
 use super::window::size_at;
 use crate::checkout::{Fate, Form, MarkKind, Standing, Stretch};
-use crate::local::{Op, Ops, Slots};
+use crate::local::{Op, Ops, Slot};
 use crate::{Size, Why};
 
 /// Edits this much later than a revert, in Lamport time, are not compared with it. Otherwise every standing revert
@@ -23,6 +23,9 @@ pub(super) const HORIZON: u32 = 50_000;
 
 /// Of more edits than this, only those with a cue are compared with the revert.
 const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 1_000 };
+
+/// Of the slots in one edit whose writers have been looked up, so many are remembered.
+const FEW_WRITERS: usize = 4;
 
 struct Since<'a> {
     scene: &'a Scene<'a>,
@@ -223,10 +226,7 @@ impl<'a> Since<'a> {
     /// history leaves any amount in one gap.
     fn row_end(&self, mut at: u32, forward: bool) -> u32 {
         let (view, edits) = (self.scene.view, &self.scope().edits);
-        while let Some(next) = at.checked_sub(u32::from(!forward)).filter(|&next| next < view.size().chars) {
-            let (slot, point) = view.slot_at(next);
-            let all = view.fragment(point.at).slots;
-            let slots = if forward { Slots { start: slot.n, ..all } } else { Slots { end: slot.n + 1, ..all } };
+        for (_, slots) in view.shown_from(at, forward) {
             let mut older = edits.others(slots);
             match if forward { older.next() } else { older.last() } {
                 Some(older) if forward => return at + (older.start - slots.start),
@@ -269,15 +269,16 @@ impl<'a> Since<'a> {
                 touched.extend(erased.split_off(..count).into_iter().flatten());
             };
             let mut at = size_at(view, text.start);
-            view.each_visible(text.clone(), |slots| {
+            for (cursor, mut slots) in view.shown_in(text.clone()) {
                 catch_up(&mut touched, at.chars);
-                for stretch in view.stretches_in(slots, edits) {
-                    let len = view.fragment(stretch.at).measure(stretch.slots.len());
+                while !slots.is_empty() {
+                    let stretch = view.stretch(cursor, slots, edits);
+                    let len = view.fragment(cursor).measure(stretch.slots.len());
                     let one = Touched { stretch, wrote: true, deleted: false, at, len };
                     touched.extend((stretch.form == Form::Text && stretch.written).then_some(one));
-                    at = at + len;
+                    (at, slots.start) = (at + len, stretch.slots.end);
                 }
-            });
+            }
             catch_up(&mut touched, text.end);
         }
         self.gather(touched)
@@ -285,19 +286,24 @@ impl<'a> Since<'a> {
 
     fn gather(&self, touched: Vec<Touched>) -> Vec<Made> {
         let (scene, view, others) = (self.scene, self.scene.view, self.scope());
-        let mut edits: Vec<Made> = Vec::new();
+        let (mut edits, mut writers) = (Vec::<Made>::new(), Vec::<Slot>::new());
         for one in touched.into_iter().take_while(|one| affords(STRETCH_STEPS + one.stretch.slots.len() as usize)) {
             // What counts is what they wrote and still shows, and what they deleted of the text before the scope.
             let counts = one.stretch.visible == one.wrote;
             for slots in scene.scope.named.others(one.stretch.slots).filter(|_| counts) {
                 let one = Touched { stretch: Stretch { slots, ..one.stretch }, ..one };
                 let new = extend(scene, edits.last_mut().map(|(edit, _)| &mut edit.hunk), &one);
+                writers.truncate(if new.is_some() { 0 } else { FEW_WRITERS });
                 edits.extend(new.map(|hunk| (Edit { hunk, saw_revert: false }, Vec::new())));
                 let ops = &mut edits.last_mut().expect("there is one now").1;
                 let deleters = |n| view.marks().of_kind(one.stretch.marks, n, MarkKind::Delete);
                 let deleters =
                     deleters(slots.start).chain(deleters(slots.end - 1)).filter(|&op| others.edits.holds(op));
-                for op in deleters.chain(one.wrote.then(|| view.history.writer(slots.first()))) {
+                // A chain's earlier slots have its earlier operations.
+                let is_earliest = || !writers.iter().any(|it| it.chain == slots.chain && it.n < slots.start);
+                let first = (one.wrote && is_earliest()).then_some(slots.first());
+                writers.extend(first);
+                for op in deleters.chain(first.map(|slot| view.history.writer(slot))) {
                     match ops.iter_mut().find(|known| known.chain == op.chain) {
                         Some(known) => *known = op.min(*known),
                         None => ops.push(op),

@@ -5,8 +5,9 @@
 
 use rustc_hash::FxHashSet;
 
+use super::lens::Past;
 use super::meter::affords;
-use super::scene::{STRETCH_STEPS, without};
+use super::scene::{STRETCH_STEPS, last_edit, without};
 use super::window::size_at;
 use crate::checkout::{OpSet, View};
 use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Slot, Slots, Target};
@@ -14,7 +15,7 @@ use crate::{Document, Error, RunId, Size, Version};
 
 /// Beyond the edits' lines, this much holds the next word and what may join it.
 const MARGIN: u32 = 48;
-/// A repair reads no further than this beyond the line of its place.
+/// A repair of line ends reads no further than this beyond the line of its place.
 const REPAIR_MARGIN: u32 = 512;
 /// Changes that bear on more operations than this are not followed, and count as near.
 const MOST_NEWS: u32 = 20_000;
@@ -34,6 +35,8 @@ pub(super) struct Ground {
     runs: Vec<RunIx>,
     /// A run that has stopped before this Lamport time may count as older than the edits, until it goes on.
     began: u32,
+    /// The time of the last of the edits.
+    ended: u32,
     has_edges: bool,
 }
 
@@ -45,19 +48,33 @@ pub(super) struct Following {
     pub most: u32,
     /// An heir bears on the covers that it inherits, though not on their standing.
     pub has_heirs: bool,
+    /// A run from which its author has withdrawn an edit since this time is no newer for one more.
+    pub stirred_since: u32,
 }
 
 impl Ground {
     /// That of some targets, of whose edits the first is `began`. It takes in what was `read` besides. `None` if they move
     /// text, or the review is given up.
     pub fn of(view: View, targets: &[Target], began: Option<Op>, read: Option<(u32, u32)>) -> Option<Self> {
+        Self::widened(view, (targets, began), |edits| view.with_lines(edits, MARGIN), read)
+    }
+
+    /// The same for a review that reads only as far as it `widens` the edits' stretch of the text.
+    pub fn widened(
+        view: View,
+        (targets, began): (&[Target], Option<Op>),
+        widens: impl FnOnce((u32, u32)) -> (u32, u32),
+        read: Option<(u32, u32)>,
+    ) -> Option<Self> {
         let history = view.history;
         let edits = targets.iter().flat_map(|target| history.target_ops(target));
+        let ended = edits.clone().map(|ops| history.clock(last_edit(history, ops.chain, ops.end))).max()?;
         let known = targets.iter().filter_map(|target| history.find_target(target));
         let links = known.flat_map(|target| &history.uses(target).links);
         let bound = links.chain(targets.iter().flat_map(|target| history.choices(target.run)));
-        let reach = view.reach_from(edits.chain(bound.map(|&op| op.into())).collect(), None, u32::MAX)?;
-        let (start, end) = hull([view.with_lines(reach, MARGIN)?].into_iter().chain(read))?;
+        let following = Following { step: None, most: u32::MAX, has_heirs: true, stirred_since: u32::MAX };
+        let reach = view.reach_from(edits.chain(bound.map(|&op| op.into())).collect(), following)?;
+        let (start, end) = hull([widens(view.hull_of(reach)?)].into_iter().chain(read))?;
         let ends = [Some(start).filter(|&it| it > 0), (end < view.size().chars).then(|| end - 1)];
         affords(0).then(|| Self {
             len: history.graph.len,
@@ -65,6 +82,7 @@ impl Ground {
             at: size_at(view, start),
             runs: targets.iter().map(|target| target.run).collect(),
             began: began.map_or(0, |op| history.clock(op)),
+            ended,
             has_edges: history.edges.is_some(),
         })
     }
@@ -101,35 +119,42 @@ impl Ground {
                 news.extend(history.target_ops(&Target::whole(chain.run)));
             }
         }
-        let Some(reach) = view.reach_from(news, step, MOST_NEWS) else { return false };
+        let following = Following { step, most: MOST_NEWS, has_heirs: true, stirred_since: self.ended };
+        let Some(reach) = view.reach_from(news, following) else { return false };
         let start = self.start(view).chars;
         let end = self.ends[1].map_or(u32::MAX, |slot| view.offset_of(view.point_after(slot)).chars);
-        view.extents(reach).all(|(from, to)| to < start || end < from) && affords(0)
+        let near = view.parts_that_may_lie_in(reach.into_iter().take_while(|_| affords(2)), start..=end);
+        view.extents(near).all(|(from, to)| to < start || end < from) && affords(0)
     }
 }
 
 impl View<'_> {
     /// The slots that some operations wrote or marked, and those of all that they bear on. `None` if a move is among them.
-    fn reach_from(self, ops: Vec<Ops>, step: Option<Op>, most: u32) -> Option<Vec<Slots>> {
+    fn reach_from(self, ops: Vec<Ops>, following: Following) -> Option<Vec<Slots>> {
         let (mut slots, mut moves) = (Vec::new(), false);
-        self.each_borne_on(ops, Following { step, most, has_heirs: true }, |ops, effect| match effect {
+        self.each_borne_on(ops, following, |ops, effect| match effect {
+            Some(Effect::Slot(..)) => moves = true,
             None => slots.push(self.history.written(ops)),
             Some(Effect::Delete(marked) | Effect::Cover(marked) | Effect::Keep(marked)) => slots.push(marked),
-            Some(effect) => moves |= matches!(effect, Effect::Slot(..)),
+            Some(_) => {}
         })?;
         (!moves).then(|| Slots::normalize(slots).into_vec())
     }
 
     /// Visits some operations and all that they bear on: each row of them alone, and then with each of its effects. One that
-    /// decides about some edits bears on their whole run. `None` if they are too many.
+    /// decides about some edits bears on their whole run, but see [`Following::stirred_since`]. `None` if they are too many.
     pub(super) fn each_borne_on(
         self,
         mut open: Vec<Ops>,
-        Following { step, mut most, has_heirs }: Following,
+        Following { step, mut most, has_heirs, stirred_since }: Following,
         mut visit: impl FnMut(Ops, Option<Effect>),
     ) -> Option<()> {
         let (history, given) = (self.history, OpSet { ops: Ops::normalize(open.clone()), ..OpSet::EMPTY });
-        let (mut seen, mut runs) = (FxHashSet::default(), FxHashSet::default());
+        let (mut seen, mut runs, mut withdrawals) = (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
+        let was_stirred = |run: RunIx| {
+            let mut links = history.withdrawals(run).iter().rev().flat_map(|&it| &history.uses(it).links);
+            links.find(|&&op| !given.holds(op)).is_some_and(|&op| history.clock(op) >= stirred_since)
+        };
         let mut follow = |op: Op, open: &mut Vec<Ops>| {
             open.extend((!given.holds(op) && seen.insert(op)).then(|| Ops::from(op)));
         };
@@ -142,8 +167,12 @@ impl View<'_> {
                 Effect::Op(Link::Release | Link::Vetoes, op) => follow(op, &mut open),
                 Effect::Level { .. } if step == Some(Op { chain: ops.chain, seq }) => {}
                 Effect::Level { target, .. } | Effect::Target(_, target) => {
-                    let run = history.targets[target as usize].run;
-                    if runs.insert(run) {
+                    let Target { run, ref edits, own } = history.targets[target as usize];
+                    if own && stirred_since < u32::MAX && !edits.is_empty() && was_stirred(run) {
+                        open.extend(
+                            withdrawals.insert(target).then(|| without(edits, &given.ops)).into_iter().flatten(),
+                        );
+                    } else if runs.insert(run) {
                         open.extend(without(&Ops::normalize(history.target_ops(&Target::whole(run))), &given.ops));
                         let links = history.run(run).targets.iter().flat_map(|&it| &history.uses(it).links);
                         links.chain(history.choices(run)).for_each(|&op| follow(op, &mut open));
@@ -164,14 +193,13 @@ impl View<'_> {
         })
     }
 
-    /// What the repairs at some slots may read.
-    pub(super) fn read_by_repairs(self, slots: Vec<Slots>) -> Option<(u32, u32)> {
-        self.with_lines(slots, REPAIR_MARGIN)
+    /// From the first of those to the last.
+    pub(super) fn hull_of(self, slots: Vec<Slots>) -> Option<(u32, u32)> {
+        hull(self.extents(slots))
     }
 
-    fn with_lines(self, slots: Vec<Slots>, margin: u32) -> Option<(u32, u32)> {
-        let (start, end) = hull(self.extents(slots))?;
-        Some((self.beyond_line(start, false).saturating_sub(margin), self.beyond_line(end, true) + margin))
+    fn with_lines(self, (start, end): (u32, u32), margin: u32) -> (u32, u32) {
+        (self.beyond_line(start, false).saturating_sub(margin), self.beyond_line(end, true) + margin)
     }
 
     /// The offset past the line at another, and past the word in which a long one is cut off.
@@ -179,6 +207,13 @@ impl View<'_> {
         let edge = self.line_edge(offset, forward);
         let word = self.chars_from(edge, forward).take_while(|c| !c.is_whitespace() && affords(1)).count() as u32;
         if forward { edge + word } else { edge - word }
+    }
+}
+
+impl Past<'_> {
+    /// Notes what a repair of the line ends at an offset may read.
+    pub(super) fn note_reading_lines(&self, offset: u32) {
+        self.note_reading(self.view.with_lines((offset, offset), REPAIR_MARGIN), 0);
     }
 }
 

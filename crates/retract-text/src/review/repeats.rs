@@ -25,8 +25,13 @@ pub(super) struct Repeats {
 fn keyed(text: &[char]) -> impl Iterator<Item = (String, Range<usize>)> {
     sentences(text).filter_map(|sentence| {
         let chars = &text[sentence.clone()];
-        let words: Vec<&[char]> = values(chars).map(|value| &chars[value]).collect();
-        (words.len() >= FEWEST_WORDS).then(|| (words.join(&' ').into_iter().collect(), sentence))
+        let (mut key, mut words) = (String::with_capacity(chars.len()), 0);
+        for value in values(chars) {
+            key.extend((words > 0).then_some(' '));
+            chars[value].iter().for_each(|&c| key.push(c));
+            words += 1;
+        }
+        (words >= FEWEST_WORDS).then_some((key, sentence))
     })
 }
 

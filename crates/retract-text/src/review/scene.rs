@@ -11,6 +11,7 @@ use super::lens::{Edits, Lens, Past, When};
 use super::meter::{affords, spend};
 use crate::Size;
 use crate::checkout::{Form, Fragment, Mark, MarkKind, MarkList, OpSet, Standing, Stretch, View};
+use crate::history::History;
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots, Span, Target};
 use crate::rules::scraps_of;
 
@@ -241,6 +242,13 @@ impl Scope {
     }
 }
 
+/// The last of a chain's operations before `end`, or the one before if that only closes its run.
+pub(super) fn last_edit(history: &History, chain: ChainIx, end: u32) -> Op {
+    let last = Op { chain, seq: end - 1 };
+    let closes = matches!(history.effects(last), [Effect::Close { .. }]);
+    history.prev(last).filter(|_| closes).unwrap_or(last)
+}
+
 /// The operation whose covers an effect inherits, and the heir.
 fn inheritance(op: Op, effect: Effect) -> Option<(Op, Op)> {
     if let Effect::Inherit(from) = effect { Some((from, op)) } else { None }
@@ -378,18 +386,18 @@ impl<'v> Scene<'v> {
     pub fn is_old(&self, chain: ChainIx) -> bool {
         let (history, run) = (self.view.history, self.view.history.chain(chain).run);
         *self.old.borrow_mut().entry(run).or_insert_with(|| {
-            let last_edit = |&chain: &ChainIx| {
-                let last = Op { chain, seq: history.chain(chain).next_seq - 1 };
-                let closes = matches!(history.effects(last), [Effect::Close { .. }]);
-                history.prev(last).filter(|_| closes).unwrap_or(last)
-            };
-            let decisions = history.run(run).targets.iter().chain(history.withdrawals(run)).flat_map(|&target| {
+            let mut decisions = history.run(run).targets.iter().chain(history.withdrawals(run)).flat_map(|&target| {
                 let links = history.uses(target).links.iter().flat_map(|&op| history.releasing(op).chain([op]));
                 history.deciders_of(target).chain(links)
             });
-            let mut ops = history.run(run).chains.iter().map(last_edit).chain(decisions);
             let was_seen = |op: Op| self.began.iter().chain(&self.branches).all(|&first| self.past.saw(first, op));
-            history.chain(chain).edits_text && self.began.is_some() && ops.all(was_seen)
+            // Telling its last edit from its closing would unpack it.
+            let had_ended = |&chain: &ChainIx| {
+                let end = history.chain(chain).next_seq;
+                was_seen(Op { chain, seq: end - 1 }) || was_seen(last_edit(history, chain, end))
+            };
+            (history.chain(chain).edits_text && self.began.is_some())
+                && (history.run(run).chains.iter().all(had_ended) && decisions.all(was_seen))
         })
     }
 

@@ -115,6 +115,10 @@ impl Office {
                 let keys = word.chars().enumerate().map(|(n, key)| document.splice(run, at + n, 0, &key.to_string()));
                 keys.last().unwrap()
             }
+            (8, _) if near > 0 => {
+                document.splice(run, near - 1, 1, "");
+                document.splice(run, near - 1, 0, &text[near - 1].to_string())
+            }
             (7, _) => document.splice(run, at, many, &format!("{word} and {word} ")),
             _ => document.splice(run, at, one.saturating_sub(1), word),
         };
@@ -188,6 +192,30 @@ fn kept_findings_and_repairs_equal_fresh_ones() {
         spared += office.spared;
     }
     assert!(spared > seeds.count(), "only {spared} looks were spared");
+}
+
+/// People in the clauses on both sides erase a letter now and then and type it again, which withdraws those keys.
+#[test]
+fn a_preview_serves_its_revert_while_people_type_in_the_next_clauses() {
+    let clause = "The Buyer shall pay the fee within thirty days. ".repeat(40);
+    let mut document = created(&format!("Other terms apply here too.\n## 2\n{clause}\n## 3\nSo do these, and more."));
+    let [above, below, agent, lawyer] = ["above", "below", "agent", "lawyer"].map(|name| document.start(name));
+    let type_on = |document: &mut Document| {
+        for (typist, from_end) in [(above, None), (below, Some(1))] {
+            let at = from_end.map_or(3, |back| document.size().chars as usize - back);
+            let erased = document.slice(at - 1..at);
+            document.splice(typist, at, 0, "ab ");
+            document.splice(typist, at - 1, 1, "");
+            document.splice(typist, at - 1, 0, &erased);
+        }
+    };
+    (0..40).rev().for_each(|sentence| _ = document.splice(agent, 33 + 48 * sentence + 24, 3, "net sum"));
+    (0..4).for_each(|place| _ = document.splice(lawyer, 33 + 52 * (10 * place + 1) + 24, 3, "tax"));
+    (0..50).for_each(|_| type_on(&mut document));
+    document.preview(&Selection::Runs(vec![agent])).unwrap();
+    type_on(&mut document);
+    let [fresh, kept] = [document.forgetful(), document].map(|mut it| steps(|| _ = it.take_back(agent)));
+    assert!(3 * kept < fresh, "{kept} steps, against {fresh} with no preview");
 }
 
 /// A clause in which `earlier` runs were taken back, with an agent's run of 2,000 edits that a lawyer has corrected in 20

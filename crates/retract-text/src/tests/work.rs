@@ -91,6 +91,19 @@ fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
 }
 
 #[test]
+fn the_recent_changes_of_many_writers_are_named_without_hashing_them_again() {
+    let mut document = created("Fees.");
+    let runs = Vec::from_iter((0..8).map(|_| document.start("lawyer")));
+    let ids = Vec::from_iter((0..64).map(|key| document.splice(runs[key % 8], 0, 0, "x").id));
+    let copy = document.clone();
+    for id in &ids[40..] {
+        let lv = document.history.find_change(id).unwrap().1;
+        let count = steps(|| assert_eq!(copy.history.hash(lv), id.hash));
+        assert!(count < 4, "{count} steps");
+    }
+}
+
+#[test]
 fn a_past_level_is_found_without_reading_what_each_restore_wrote_about_all_before_it() {
     let mut document = created("Fees.");
     let (version, mut first) = (document.version(), None);

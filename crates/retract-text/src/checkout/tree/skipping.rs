@@ -3,8 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::{Cursor, Inner, Leaf, Tree, count_markers};
+use crate::Size;
 use crate::checkout::{Form, Fragment};
-use crate::local::count_step;
+use crate::local::{Slots, count_step};
 
 /// Whether there may be a soft space that is ready, or a marker, below a node. A change sets it without looking, and
 /// a search that finds none there clears it.
@@ -99,6 +100,34 @@ impl Tree {
                 hint.set(false);
             }
             found
+        })
+    }
+
+    /// The parts of some slots that lie in one leaf each, with that leaf.
+    #[inline]
+    pub fn each_part(&self, slots: Slots, mut visit: impl FnMut(u32, Slots)) {
+        self.homes.each_home(slots, |leaf, all| {
+            count_step();
+            visit(leaf, Slots { start: slots.start.max(all.start), end: slots.end.min(all.end), ..all });
+        });
+    }
+
+    /// A leaf's first fragment and its size. `None` if it has markers, at which it may show in several places.
+    pub fn whole_leaf(&self, leaf: u32) -> Option<(Cursor, Size)> {
+        let own = Some(&self.leaves[leaf as usize]).filter(|own| !own.has_markers)?;
+        Some((Cursor { leaf, index: 0 }, self.inners[own.up.parent as usize].sizes[own.up.rank as usize]))
+    }
+
+    /// The nearest fragment on one side that shows, if it is in the same leaf or the next and no marker comes first.
+    #[inline]
+    pub fn shown_nearby(&self, at: Cursor, forward: bool) -> Option<(Cursor, Fragment)> {
+        let own = &self.leaves[at.leaf as usize];
+        self.shown_in_leaf(at, forward).or_else(|| {
+            let leaf = if forward { own.next } else { own.prev };
+            let next = self.leaves.get(leaf as usize).filter(|next| !(own.has_markers || next.has_markers));
+            let mut all = next.map(|_| self.leaf(leaf))?.iter();
+            let index = if forward { all.position(Fragment::visible) } else { all.rposition(Fragment::visible) }?;
+            Some((Cursor { leaf, index: index as u32 }, self.leaf(leaf)[index]))
         })
     }
 }

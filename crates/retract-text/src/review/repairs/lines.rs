@@ -24,6 +24,7 @@ impl Repairer<'_> {
     /// Ends the line at a seam with at most a `gap` of ends, if nobody has put the texts on its two sides together.
     pub(super) fn part_lines(&mut self, offset: u32, gap: Option<usize>) {
         let Some(mut joint) = Joint::at(self.view, offset, |op| self.turned.holds(op)) else { return };
+        self.past.note_reading_lines(offset);
         joint.in_a_row = joint.in_a_row.min(gap.unwrap_or(MOST_ENDS));
         let graph = &self.view.history.graph;
         let found = When::After(graph.heads.iter().map(|&head| graph.op(head)).collect());

@@ -63,6 +63,7 @@ pub(super) use self::written::written_at;
 
 use self::guards::Guard;
 use self::last_line::ShortEnd;
+use self::lines::{Joint, MOST_ENDS};
 use self::lives::{Lives, lives, read};
 use self::quiet::Calm;
 use self::strip::{CLOSE_LOOK, Cell, GLANCE, Shows, Strip, Unit, is_wordless, words_at, words_edge};
@@ -90,7 +91,7 @@ const NEARING_STEPS: usize = 50;
 /// What the repairs so far do, since the next strip may overlap theirs.
 type Decided = FxHashMap<Slot, Shows>;
 
-/// Some repairs, and the slots at the first and the last seam that was looked at.
+/// Some repairs, and the first and the last slot that was read for them at a seam.
 type Judged = (Vec<Decision>, Vec<Slots>);
 
 /// The edits that a change takes back and brings back.
@@ -139,7 +140,8 @@ impl Document {
         let (ground, foreseen) =
             self.view().foreseen(held).map(|(ground, it)| (Some(ground), it)).unwrap_or_else(|| {
                 let ((repairs, judged), view) = (self.plan_repairs(held, &[], &[]), self.view());
-                let ground = Ground::of(view, held, None, view.read_by_repairs(judged));
+                let words = |(start, end)| words_around(view, start..end);
+                let ground = Ground::widened(view, (held, None), words, view.hull_of(judged));
                 (ground, Foreseen { repairs, short_end: ShortEnd::of(view) }.into())
             });
         ground.into_iter().for_each(|ground| self.view().shelf().keep_repairs(held, (ground, foreseen.clone())));
@@ -221,9 +223,7 @@ impl Checkout {
         self.suppose_marks(history, held.iter().copied(), &mut watch);
         let view = self.view(history);
         let seams = view.seams_near(&patches, disturbed.as_deref());
-        let ends = [seams.iter().min(), seams.iter().max()].into_iter().flatten().filter(|_| view.size().chars > 0);
-        let places = ends.map(|&offset| view.slot_at(offset.min(view.size().chars - 1)).0.into()).collect();
-        let repairs = view.repairs(seams, (turn, short_end), &turned, decided);
+        let (repairs, places) = view.repairs(seams, (turn, short_end), &turned, decided);
         self.suppose_marks(history, held.iter().map(|&(slot, shows)| (slot, !shows)), &mut Watch::Nothing);
         suppose(self, false, &mut Watch::Nothing);
         (repairs, places)
@@ -238,6 +238,11 @@ fn supposing<'a>(
         true => checkout.suppose(history, held, lifted, watch),
         false => checkout.suppose(history, lifted, held, watch),
     }
+}
+
+/// The offsets of the words in and beside some text, with their blanks and a character more.
+fn words_around(view: View, text: Range<u32>) -> (u32, u32) {
+    (words_edge(view, text.start, false).saturating_sub(1), words_edge(view, text.end, true) + 2)
 }
 
 /// Where the text that some patches leave differs, in order.
@@ -290,7 +295,8 @@ impl View<'_> {
         let words = |slots: &Slots| {
             let ends = [self.point_before(slots.first()), self.point_after(slots.last())];
             let [start, end] = ends.map(|point| self.offset_of(point).chars);
-            words_edge(self, start, false).saturating_sub(1)..words_edge(self, end, true) + 2
+            let (start, end) = words_around(self, start..end);
+            start..end
         };
         let mut near: Vec<Range<u32>> = match slots {
             Some(slots) => slots.iter().take_while(|_| affords(NEARING_STEPS)).map(words).collect(),
@@ -314,11 +320,15 @@ impl View<'_> {
         (turn, short_end): (Turn, Option<ShortEnd>),
         turned: &OpSet,
         decided: Decided,
-    ) -> Vec<Decision> {
+    ) -> Judged {
         let (calm, mut repairer) = (Calm::new(self, turned), Repairer::new(self, turn, turned, decided));
         let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
         let needs_guards = has_moves || turn.parts_open_run(self.history);
         for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)) {
+            repairer.past.note_reading((offset, offset), MOST_ENDS as u32 + 1);
+            if Joint::room_at(self, offset).is_none() {
+                repairer.past.note_reading_lines(offset);
+            }
             let earlier = repairer.repairs.len();
             repairer.part_lines(offset, short_end.map(|it| it.gap));
             repairer.drop_empty_line(offset, None);
@@ -327,11 +337,13 @@ impl View<'_> {
                 continue;
             }
             let words = words_at(self, offset);
+            repairer.past.note_reading((words.start, words.end), 1);
             let is_quiet = calm.is_quiet(words.clone());
             if is_quiet && !needs_guards {
                 continue;
             }
-            let mut strip = if is_quiet { Strip::around(self, words, GLANCE) } else { repairer.mend_words(words) };
+            let mut strip =
+                if is_quiet { Strip::around(&repairer.past, words, GLANCE) } else { repairer.mend_words(words) };
             if !is_quiet && turn.held.iter().chain(turn.lifted).any(|target| !target.own) {
                 repairer.single_raced_spaces(&strip);
             }
@@ -339,7 +351,8 @@ impl View<'_> {
                 repairer.guard(&mut strip);
             }
         }
-        repairer.repairs
+        let ends = repairer.past.read().into_iter().flat_map(<[u32; 2]>::from).filter(|_| self.size().chars > 0);
+        (repairer.repairs, ends.map(|offset| self.slot_at(offset.min(self.size().chars - 1)).0.into()).collect())
     }
 
     /// The ends of a range of the text, and the offsets in it between characters that were not written in a row.
@@ -377,12 +390,12 @@ impl<'a> Repairer<'a> {
 
     /// Repairs some words and the spaces between them. Returns their strip.
     fn mend_words(&mut self, words: Range<u32>) -> Strip<'a> {
-        let mut strip = Strip::around(self.view, words.clone(), GLANCE);
+        let mut strip = Strip::around(&self.past, words.clone(), GLANCE);
         self.hold_changed_values(&mut strip);
         let mut repair = self.judge(&mut strip);
         // What is left out can have parted the letters that seem to have been one word.
         if repair.is_some() && strip.elides() {
-            strip = Strip::around(self.view, words, CLOSE_LOOK);
+            strip = Strip::around(&self.past, words, CLOSE_LOOK);
             repair = self.judge(&mut strip);
         }
         // No letter comes or goes on a guess. The word then stays, and is marked.

@@ -62,7 +62,7 @@ impl View<'_> {
             .into_iter()
             .map(|cut| Ops { end: history.chain(cut.chain).next_seq, ..cut.into() });
         let (mut reached, mut is_new) = (Vec::new(), vec![false; history.chains.len()]);
-        let following = Following { step: None, most, has_heirs: false };
+        let following = Following { step: None, most, has_heirs: false, stirred_since: u32::MAX };
         self.each_borne_on(unseen.collect(), following, |ops, effect| reached.extend(effect.is_none().then_some(ops)))?;
         let is_upkeep = |ops: Ops| (ops.start..ops.end).all(|seq| history.is_aside(Op { chain: ops.chain, seq }));
         let standings = turned.ops.iter().flat_map(|&ops| self.standings_of(ops));

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use retract_prose::{VALUE_CONTEXT, joins, values};
 use smallvec::SmallVec;
 
-use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, View, would_touch};
+use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View, would_touch};
 use crate::local::{Op, Slot, count_step};
 use crate::review::lens::{Edits, Lens, Past, When};
 
@@ -125,25 +125,48 @@ pub(super) fn gap_start(view: View, offset: u32) -> Option<Point> {
 }
 
 pub(super) fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) -> impl Iterator<Item = Cell> {
-    point.into_iter().flat_map(move |point| view.stretches(point, forward, NOBODY)).flat_map(move |stretch| {
-        let (slots, marks, form) = (stretch.slots, stretch.marks, stretch.form);
-        let shows = match (form, stretch.visible) {
-            (Form::Ready, _) => Shows::IfNeeded,
-            (_, true) => Shows::Yes,
-            (_, false) => Shows::No,
-        };
-        let like_its_neighbours = view.marks().are_even(marks);
-        (0..slots.len()).map(move |step| {
-            count_step();
-            let slot = Slot { chain: slots.chain, n: if forward { slots.start + step } else { slots.end - 1 - step } };
-            let (writer, char) = (view.history.writer(slot), view.history.char(slot));
-            Cell { slot, writer, marks, char, form, shows, elides: false, like_its_neighbours }
-        })
+    let stretches = point.into_iter().flat_map(move |point| view.stretches(point, forward, NOBODY));
+    stretches.flat_map(move |stretch| cells_of(view, stretch, forward))
+}
+
+#[inline]
+fn cells_of(view: View<'_>, stretch: Stretch, forward: bool) -> impl Iterator<Item = Cell> {
+    let Stretch { slots, marks, form, visible, .. } = stretch;
+    let shows = match (form, visible) {
+        (Form::Ready, _) => Shows::IfNeeded,
+        (_, true) => Shows::Yes,
+        (_, false) => Shows::No,
+    };
+    let (like_its_neighbours, chain) = (view.marks().are_even(marks), view.history.chain(slots.chain));
+    let (mut seq, mut written) = (0, 0..0);
+    (0..slots.len()).map(move |step| {
+        count_step();
+        let n = if forward { slots.start + step } else { slots.end - 1 - step };
+        if !written.contains(&n) {
+            seq = chain.writer(n);
+            written = if step + 1 < slots.len() { chain.chars_of(seq) } else { 0..0 };
+        }
+        let (slot, writer) = (Slot { chain: slots.chain, n }, Op { chain: slots.chain, seq });
+        Cell { slot, writer, marks, char: chain.char(n), form, shows, elides: false, like_its_neighbours }
     })
 }
 
+/// Adds the hidden cells on one side of a point, up to the `most`. Returns the stretch that shows beyond them, if it comes
+/// to that.
+fn push_gap(view: View, from: Option<Point>, forward: bool, most: usize, cells: &mut Vec<Cell>) -> Option<Stretch> {
+    let end = cells.len() + most;
+    for stretch in view.stretches(from?, forward, NOBODY) {
+        if stretch.visible || cells.len() == end {
+            return Some(stretch).filter(|it| it.visible);
+        }
+        cells.extend(cells_of(view, stretch, forward).take(end - cells.len()));
+    }
+    None
+}
+
 impl<'v> Strip<'v> {
-    pub fn around(view: View<'v>, words: Range<u32>, hidden: usize) -> Self {
+    pub fn around(past: &Past<'v>, words: Range<u32>, hidden: usize) -> Self {
+        let view = past.view;
         let context = |offset, forward| {
             let mut blanks = 0;
             let is_near = |c: &char| {
@@ -155,25 +178,29 @@ impl<'v> Strip<'v> {
         };
         let (text, len) =
             (words.start - context(words.start, false)..words.end + context(words.end, true), view.size().chars);
-        let (mut cells, mut focus) = (Vec::<Cell>::new(), 0..0);
+        past.note_reading((text.start, text.end), 1);
+        let (mut cells, mut focus, mut from) = (Vec::<Cell>::with_capacity(256), 0..0, gap_start(view, text.start));
         for offset in text.start..=text.end {
-            let shown = (offset < len).then(|| view.slot_at(offset).0);
             if offset == words.start {
                 focus.start = cells.len();
             }
-            let (mut gap, first) = (cells_from(view, gap_start(view, offset), true), cells.len());
-            cells.extend(gap.by_ref().take_while(|cell| Some(cell.slot) != shown).take(2 * hidden + 1));
-            let end = || shown.map(|slot| view.point_before(slot)).or_else(|| view.end());
+            let first = cells.len();
+            let mut shown = push_gap(view, from, true, 2 * hidden + 1, &mut cells);
             if cells.len() - first > 2 * hidden {
+                let end = if offset < len { Some(view.slot_at(offset).1) } else { view.end() };
+                shown = end.filter(|_| offset < len).and_then(|end| view.stretch_after(end, NOBODY));
                 cells.truncate(first + hidden);
                 cells[first + hidden - 1].elides = true;
-                cells.extend(cells_from(view, end(), false).take(hidden));
+                push_gap(view, end, false, hidden, &mut cells);
                 cells[first + hidden..].reverse();
             }
             if offset == words.end {
                 focus.end = cells.len();
             }
-            cells.extend(cells_from(view, end().filter(|_| offset < text.end), true).take(1));
+            if let Some(shown) = shown.filter(|_| offset < text.end) {
+                cells.extend(cells_of(view, shown, true).take(1));
+                from = Some(Point { at: shown.at, n: shown.slots.start + 1 });
+            }
         }
         Self { view, cells, focus, goes_on: [text.start > 0, text.end < len] }
     }
