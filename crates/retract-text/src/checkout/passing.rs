@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
 
-use super::{Cursor, Point, View};
+use super::{Cursor, Form, Fragment, Point, View};
 use crate::local::Slots;
 
 impl<'v> View<'v> {
@@ -23,6 +23,18 @@ impl<'v> View<'v> {
             (last, offset) = (Some(at), if forward { offset + slots.len() } else { offset - slots.len() });
             Some((at, slots))
         })
+    }
+
+    /// The place beyond the fragments on one side of a point that pass a test, up to a marker.
+    #[inline]
+    pub fn past(self, from: Point, forward: bool, mut passes: impl FnMut(&Fragment) -> bool) -> Point {
+        let own = self.tree.get(from.at);
+        if if forward { from.n < own.slots.end } else { from.n > own.slots.start || own.form() == Form::Marker } {
+            return from;
+        }
+        let at = self.tree.pass(from.at, forward, |it| it.form() != Form::Marker && passes(it));
+        let slots = self.tree.get(at).slots;
+        Point { at, n: if forward { slots.end } else { slots.start } }
     }
 
     /// Some slots without those whose whole leaf lies outside a range of offsets.

@@ -77,6 +77,8 @@ pub(crate) struct Chain {
     released: EcoVec<u64>,
     /// No operation needs one of its own from this on, or yields to vetoes of that.
     pub needed_before: u32,
+    /// In order, the other chains that can have a say in how its operations stand. See [`super::History::bind`].
+    pub bound_to: EcoVec<ChainIx>,
     /// From this operation on its writer saw nothing new, so each one's Lamport time is its number and so much more.
     pub steady: (u32, u32),
     /// The chain that holds the operation before `first_seq`.
@@ -112,6 +114,7 @@ impl Chain {
             segments_by_seq: Starts::default(),
             released: EcoVec::new(),
             needed_before: 0,
+            bound_to: EcoVec::new(),
             steady: (u32::MAX, 0),
             parent,
         }

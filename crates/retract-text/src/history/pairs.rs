@@ -2,7 +2,7 @@
 
 use ecow::EcoVec;
 
-use crate::local::Op;
+use crate::local::{ChainIx, Op};
 use crate::snug::Snug;
 
 /// By the chain of the first, and in order. Nearly all are added at the end.
@@ -19,6 +19,11 @@ impl Pairs {
             own.make_room(1);
             own.insert(place, pair);
         }
+    }
+
+    /// Those that any of a chain's operations is paired with.
+    pub fn with_any_of(&self, chain: ChainIx) -> impl Iterator<Item = Op> {
+        self.0.get(chain as usize).into_iter().flatten().map(|&(_, second)| second)
     }
 
     /// Those that an operation is paired with, in order.

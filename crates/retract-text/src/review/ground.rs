@@ -73,7 +73,7 @@ impl Ground {
         let links = known.flat_map(|target| &history.uses(target).links);
         let bound = links.chain(targets.iter().flat_map(|target| history.choices(target.run)));
         let following = Following { step: None, most: u32::MAX, has_heirs: true, stirred_since: u32::MAX };
-        let reach = view.reach_from(edits.chain(bound.map(|&op| op.into())).collect(), following)?;
+        let reach = view.reach_from(edits.chain(bound.map(|&op| op.into())).collect(), following, &NOBODY)?;
         let (start, end) = hull([widens(view.hull_of(reach)?)].into_iter().chain(read))?;
         let ends = [Some(start).filter(|&it| it > 0), (end < view.size().chars).then(|| end - 1)];
         affords(0).then(|| Self {
@@ -120,7 +120,7 @@ impl Ground {
             }
         }
         let following = Following { step, most: MOST_NEWS, has_heirs: true, stirred_since: self.ended };
-        let Some(reach) = view.reach_from(news, following) else { return false };
+        let Some(reach) = view.reach_from(news, following, &NOBODY) else { return false };
         let start = self.start(view).chars;
         let end = self.ends[1].map_or(u32::MAX, |slot| view.offset_of(view.point_after(slot)).chars);
         let near = view.parts_that_may_lie_in(reach.into_iter().take_while(|_| affords(2)), start..=end);
@@ -129,11 +129,13 @@ impl Ground {
 }
 
 impl View<'_> {
-    /// The slots that some operations wrote or marked, and those of all that they bear on. `None` if a move is among them.
-    fn reach_from(self, ops: Vec<Ops>, following: Following) -> Option<Vec<Slots>> {
+    /// The slots that some operations wrote or marked, and those of all that they bear on, but for the operations that are
+    /// `left_out`. `None` if a move is among them.
+    pub(super) fn reach_from(self, ops: Vec<Ops>, following: Following, left_out: &OpSet) -> Option<Vec<Slots>> {
         let (mut slots, mut moves) = (Vec::new(), false);
         self.each_borne_on(ops, following, |ops, effect| match effect {
             Some(Effect::Slot(..)) => moves = true,
+            _ if has_all(left_out, ops) => {}
             None => slots.push(self.history.written(ops)),
             Some(Effect::Delete(marked) | Effect::Cover(marked) | Effect::Keep(marked)) => slots.push(marked),
             Some(_) => {}
@@ -143,7 +145,7 @@ impl View<'_> {
 
     /// Visits some operations and all that they bear on: each row of them alone, and then with each of its effects. One that
     /// decides about some edits bears on their whole run, but see [`Following::stirred_since`]. `None` if they are too many.
-    pub(super) fn each_borne_on(
+    fn each_borne_on(
         self,
         mut open: Vec<Ops>,
         Following { step, mut most, has_heirs, stirred_since }: Following,
@@ -185,7 +187,7 @@ impl View<'_> {
     }
 
     /// Where each piece of some slots starts and ends in the text.
-    fn extents(self, slots: Vec<Slots>) -> impl Iterator<Item = (u32, u32)> {
+    pub(super) fn extents(self, slots: Vec<Slots>) -> impl Iterator<Item = (u32, u32)> {
         let pieces = slots.into_iter().flat_map(move |slots| self.stretches_in(slots, &NOBODY));
         pieces.take_while(|_| affords(STRETCH_STEPS)).map(move |piece| {
             let at = self.offset_of(piece.start()).chars;
@@ -215,6 +217,11 @@ impl Past<'_> {
     pub(super) fn note_reading_lines(&self, offset: u32) {
         self.note_reading(self.view.with_lines((offset, offset), REPAIR_MARGIN), 0);
     }
+}
+
+pub(super) fn has_all(set: &OpSet, ops: Ops) -> bool {
+    let next = set.ops.partition_point(|it| (it.chain, it.end) <= (ops.chain, ops.start));
+    set.ops.get(next).is_some_and(|it| it.covers(ops))
 }
 
 fn hull(extents: impl Iterator<Item = (u32, u32)>) -> Option<(u32, u32)> {

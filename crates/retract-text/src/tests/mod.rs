@@ -55,3 +55,10 @@ fn steps(work: impl FnOnce()) -> u64 {
     work();
     STEPS.get() - before
 }
+
+/// For a check that only tests make.
+pub(crate) fn uncounted<T>(check: impl FnOnce() -> T) -> T {
+    let (before, result) = (STEPS.get(), check());
+    STEPS.set(before);
+    result
+}

@@ -69,7 +69,6 @@ fn a_revert_does_no_work_in_proportion_to_history() {
 }
 
 #[test]
-#[should_panic = "revert-reads-erased-keys"]
 fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
     let steps_among = |slips: usize| {
         let mut document = created("");
@@ -87,7 +86,7 @@ fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
         steps(|| _ = document.take_back(agent))
     };
     let (few, many) = (steps_among(0), steps_among(20));
-    assert!(many < few + 200 * 20, "revert-reads-erased-keys: {few} steps, then {many}");
+    assert!(many < few + 200 * 20, "{few} steps, then {many}");
 }
 
 #[test]

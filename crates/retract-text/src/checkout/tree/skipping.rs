@@ -130,4 +130,27 @@ impl Tree {
             Some((Cursor { leaf, index: index as u32 }, self.leaf(leaf)[index]))
         })
     }
+
+    /// The last of the fragments on one side of `at` that pass a test, or else `at`.
+    #[inline]
+    pub fn pass(&self, mut at: Cursor, forward: bool, mut passes: impl FnMut(&Fragment) -> bool) -> Cursor {
+        let mut passes = |it: &&Fragment| {
+            count_step();
+            passes(it)
+        };
+        loop {
+            let (leaf, index) = (self.leaf(at.leaf), at.index as usize);
+            let ends_leaf = if forward {
+                at.index += leaf[index + 1..].iter().take_while(&mut passes).count() as u32;
+                at.index as usize + 1 == leaf.len()
+            } else {
+                at.index -= leaf[..index].iter().rev().take_while(&mut passes).count() as u32;
+                at.index == 0
+            };
+            match ends_leaf.then(|| if forward { self.next(at) } else { self.prev(at) }).flatten() {
+                Some(next) if passes(&&self.get(next)) => at = next,
+                _ => return at,
+            }
+        }
+    }
 }

@@ -1,22 +1,26 @@
 //! Tells the places that need no reading: all else there is older than the turned edits, and has stood as it does ever since.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::strip::{LONGEST_TOKEN, gap_start};
 use super::written::backspace_before;
-use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch, View};
-use crate::local::{Effect, Link, Op, Ops, RunIx, Slot, Slots, Target};
+use crate::checkout::{Form, Fragment, MarkKind, MarkList, OpSet, Standing, Stretch, View};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots, Target};
+use crate::review::ground::has_all;
 use crate::review::meter::{affords, spend};
 
-/// A place with more stretches than this is not taken to be quiet.
+/// A place with more stretches than this is not taken to be quiet. In finding those that anyone has come near, the hidden text
+/// of runs that were settled before the edits does not count.
 const MOST_STRETCHES: usize = 256;
 
 /// What finding a stretch costs, and passing one.
 const FINDING_STEPS: usize = 16;
 const PASSING_STEPS: usize = 4;
+/// Passing so many hidden fragments by their chains takes a step.
+const IDLE_PER_STEP: usize = 8;
 
 pub(super) struct Calm<'a> {
     view: View<'a>,
@@ -31,7 +35,7 @@ impl<'a> Calm<'a> {
     }
 
     fn latest(&self, ops: impl Iterator<Item = Op>) -> u32 {
-        let present = ops.inspect(|_| spend(1)).filter(|&op| self.view.standing(op) != Standing::Absent);
+        let present = ops.inspect(|_| spend(1)).filter(|&op| op.seq < self.view.cut(op.chain));
         present.map(|op| self.view.history.clock(op)).max().unwrap_or(0)
     }
 
@@ -125,16 +129,10 @@ impl<'a> Calm<'a> {
         // A run's opening has seen nothing.
         let first = |ops: &Ops| history.clock(Op { chain: ops.chain, seq: ops.start.max(1).min(ops.end - 1) });
         let expected = if lifted.is_empty() { Standing::InEffect } else { Standing::Reverted };
-        let scout = Scout { calm: self, expected, began: self.turned.ops.iter().map(first).min()? };
+        let (began, settled) = (self.turned.ops.iter().map(first).min()?, vec![Cell::new(None); history.chains.len()]);
+        let scout = Scout { calm: self, expected, began, settled };
         let (touched, mut disturbed) = self.reach(held.iter().chain(lifted))?;
-        if let Some(near) = view.near_newcomers(self.turned, expected, &touched) {
-            let near =
-                near.into_iter().filter(|it| it.writer != Standing::Absent).take_while(|_| affords(FINDING_STEPS));
-            let is_calm =
-                |it: &Stretch| scout.is_calm(it) && [false, true].iter().all(|&way| scout.beyond(it, way).is_some());
-            disturbed.extend(near.filter(|it| !is_calm(it)).map(|it| it.slots));
-            return Some(disturbed);
-        }
+        let touched = view.near_newcomers(self.turned, expected, &touched).unwrap_or(touched);
         // The ends of the stretches that have been looked at, by their starts.
         let mut passed = FxHashMap::<Slot, u32>::default();
         for mut slots in touched {
@@ -165,10 +163,7 @@ impl<'a> Calm<'a> {
         let mut open: Vec<Ops> = known.flat_map(|target| &history.uses(target).links).map(|&op| op.into()).collect();
         open.extend(self.turned.ops.iter().copied());
         let (mut slots, mut seen, mut moves) = ([Vec::new(), Vec::new()], FxHashSet::default(), false);
-        let is_turned = |ops: Ops| {
-            let next = self.turned.ops.partition_point(|it| (it.chain, it.end) <= (ops.chain, ops.start));
-            self.turned.ops.get(next).is_some_and(|it| it.covers(ops))
-        };
+        let is_turned = |ops: Ops| has_all(self.turned, ops);
         while let Some(mut ops) = open.pop() {
             ops.end = ops.end.min(view.cut(ops.chain));
             if ops.is_empty() || !seen.insert(ops) {
@@ -201,9 +196,36 @@ struct Scout<'a> {
     /// How those edits stand, and when the first was made.
     expected: Standing,
     began: u32,
+    /// By chain, once it is known.
+    settled: Vec<Cell<Option<bool>>>,
 }
 
 impl Scout<'_> {
+    /// Whether all of a chain's operations have stood as they do since before the edits. It reads none of them.
+    #[inline]
+    fn is_settled(&self, chain: ChainIx) -> bool {
+        self.settled[chain as usize].get().unwrap_or_else(|| self.find_settled(chain))
+    }
+
+    #[inline(never)]
+    fn find_settled(&self, chain: ChainIx) -> bool {
+        let (calm, history) = (self.calm, self.calm.view.history);
+        let is_still = |chain: ChainIx| {
+            let last = Op { chain, seq: history.chain(chain).next_seq - 1 };
+            history.clock(last).max(calm.latest(history.vetoes_of(chain))) < self.began
+                && calm.stirred_at(history.chain(chain).run) < self.began
+        };
+        let is_settled = is_still(chain) && history.chain(chain).bound_to.iter().copied().all(is_still);
+        self.settled[chain as usize].set(Some(is_settled));
+        is_settled
+    }
+
+    /// Whether only such chains wrote and marked some slots.
+    #[inline]
+    fn is_idle(&self, writer: ChainIx, marks: MarkList) -> bool {
+        self.is_settled(writer) && self.calm.view.marks().iter(marks).all(|mark| self.is_settled(mark.chain))
+    }
+
     fn is_turned(&self, stretch: &Stretch) -> bool {
         stretch.written || self.calm.markers(stretch).any(|op| self.calm.turned.holds(op))
     }
@@ -224,17 +246,61 @@ impl Scout<'_> {
             (stretch.form == Form::Text && chain.edits_text)
                 && history.clock(last).max(calm.stirred_at(chain.run)) < self.began
         };
-        let is_known = if stretch.written { stretch.writer == self.expected } else { is_old() };
-        calm.markers(stretch).all(is_plain) && (is_known || calm.writers(stretch).into_iter().all(is_plain))
+        let is_settled = |op: Op| {
+            let is_settled = self.is_settled(op.chain);
+            #[cfg(test)]
+            assert!(!is_settled || crate::tests::uncounted(|| is_plain(op)));
+            is_settled
+        };
+        let is_known = match stretch.written {
+            true => stretch.writer == self.expected,
+            false => self.is_settled(stretch.slots.chain) || is_old(),
+        };
+        calm.markers(stretch).all(|op| is_settled(op) || is_plain(op))
+            && (is_known || calm.writers(stretch).into_iter().all(is_plain))
     }
 
     /// `None` unless all is calm on one side, up to the next turned stretch or through the next word and its blank. Gives
     /// that stretch if it has come to it.
     fn beyond(&self, stretch: &Stretch, forward: bool) -> Option<Option<Stretch>> {
-        let (view, from) = (self.calm.view, if forward { stretch.end() } else { stretch.start() });
-        let (mut stretches, mut shown, mut has_ended) = (view.stretches(from, forward, self.calm.turned), 0, false);
+        // Mostly all is idle up to the next turned stretch, or for more than a word, and then no character need be read.
+        let (mut shown, mut is_far) = (0, false);
+        let next = self.next_past_idle(stretch, forward, |it| {
+            is_far = shown > LONGEST_TOKEN as u32 && it.visible();
+            shown += if it.form() == Form::Text { it.size().chars } else { 0 };
+            !is_far
+        });
+        match next {
+            Some(next) if self.is_turned(&next) => Some(Some(next)),
+            Some(_) if !is_far => self.through_word(stretch, forward),
+            _ => Some(None),
+        }
+    }
+
+    /// The stretch beyond the idle fragments on one side of another that pass a test.
+    #[inline]
+    fn next_past_idle(
+        &self,
+        last: &Stretch,
+        forward: bool,
+        mut passes: impl FnMut(&Fragment) -> bool,
+    ) -> Option<Stretch> {
+        let (view, mut passed) = (self.calm.view, 0);
+        let passes =
+            |it: &Fragment| (self.is_idle(it.slots.chain, it.marks()) && passes(it)).then(|| passed += 1).is_some();
+        let point = view.past(if forward { last.end() } else { last.start() }, forward, passes);
+        spend(PASSING_STEPS + passed / IDLE_PER_STEP);
+        view.stretches(point, forward, self.calm.turned).next()
+    }
+
+    fn through_word(&self, stretch: &Stretch, forward: bool) -> Option<Option<Stretch>> {
+        let (view, mut shown, mut has_ended) = (self.calm.view, 0, false);
+        let mut last = Some(*stretch);
+        let mut stretches = std::iter::from_fn(|| {
+            last = self.next_past_idle(&last?, forward, |it| !it.visible());
+            last
+        });
         for _ in 0..MOST_STRETCHES {
-            spend(PASSING_STEPS);
             let next = stretches.next();
             let Some(next) = next.filter(|it| !(self.is_turned(it) || (has_ended && it.visible))) else {
                 return Some(next.filter(|it| self.is_turned(it)));
