@@ -51,15 +51,10 @@ impl Trimmer {
             (self.peak_bytes, self.trimmed_at) = (bytes, evictions);
             tokio::task::spawn_blocking(trim);
         } else if is_busy && bytes >= LARGE_BYTES {
-            enlarge_pages();
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            crate::pages::enlarge();
         }
     }
-}
-
-/// Not on a slow worker, since whoever asks the system for memory meanwhile may have to wait for it.
-fn enlarge_pages() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    drop(crate::workers::run(retract_service::Share::Equal, Box::new(crate::pages::enlarge)));
 }
 
 fn trim() {
