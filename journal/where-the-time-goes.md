@@ -313,3 +313,7 @@ or at 40,000 the usual four and frame pointers. **The host was not quiet:** it t
 
 Its edits wait in the loop's queue, which fills whenever a preview or report takes half of the core. An agent that is once 140 ms late stays late, since its request then goes to a copy that gets a tenth of the core.
 A typical revert there takes 0.2 ms to select, 7.7 to plan and apply, 19 to save, and 10 in ticks, queues and the generator.
+
+## After it
+
+The question for the same kind of machine: do cheaper handshakes, huge pages and the changes to late typists and sick links hold at full size, and what is largest then?
