@@ -6,10 +6,11 @@ import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
+import { setImmediate } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { Client, Overloaded, Refused, type RetractError, Unreachable } from "../src/index.js";
 import { Run } from "../src/run.js";
-import { Transport } from "../src/transport.js";
+import { type Fetch, Transport } from "../src/transport.js";
 
 interface Table {
   replies: Record<string, { status: number; body: string } | null>;
@@ -202,19 +203,21 @@ test.for([
   expect(asked).toEqual(["behind", "well"]);
 });
 
+/** A handle on a peer in memory, which saves each rename as the version that its title names. */
+function renamed(note: (version: string, after: string[] | undefined) => void) {
+  const fetch: Fetch = async (url, init) => {
+    if (init?.method !== "POST") return new Response();
+    const { title: version } = JSON.parse(init.body as string) as { title: string };
+    note(version, new URL(url).searchParams.get("after")?.split(","));
+    await setImmediate();
+    return new Response(table.replies["saved"]!.body, { headers: { "retract-after": version } });
+  };
+  return new Client("http://127.0.0.1", "token", { fetch }).document("d");
+}
+
 test("many writes side by side keep a handle's URLs short, and its next call still comes after all", async () => {
   const [holds, afters] = [new Map<string, string[]>(), [] as string[][]];
-  const url = await listen((request, response) => {
-    const after = new URL(request.url!, url).searchParams.get("after")?.split(",") ?? [];
-    if (request.method === "GET") return void response.end();
-    afters.push(after);
-    void text(request).then((body) => {
-      const { title: version } = JSON.parse(body) as { title: string };
-      holds.set(version, after);
-      response.writeHead(200, { "retract-after": version }).end(table.replies["saved"]!.body);
-    }, String);
-  });
-  const doc = new Client(url, "token").document("d");
+  const doc = renamed((version, after = []) => (afters.push(after), holds.set(version, after)));
   await Promise.all(Array.from({ length: 600 }, (_, n) => doc.rename(`v${n}`)));
   await doc.rename("Last");
   const held = new Set(holds.get("Last"));
@@ -224,15 +227,11 @@ test("many writes side by side keep a handle's URLs short, and its next call sti
 });
 
 test("a handle's calls come after all its saved writes, also those that ran side by side", async () => {
-  const afters: (string | null)[] = [];
-  const url = await listen((request, response) => {
-    afters.push(new URL(request.url!, url).searchParams.get("after"));
-    response.writeHead(200, { "retract-after": `v${afters.length}` }).end(table.replies["saved"]!.body);
-  });
-  const doc = new Client(url, "token").document("d");
-  await doc.rename("One");
-  await Promise.all([doc.rename("Two"), doc.rename("Three")]);
-  await doc.rename("Four");
-  await doc.rename("Five");
-  expect(afters.map((after) => after?.split(",").sort())).toEqual([undefined, ["v1"], ["v1"], ["v2", "v3"], ["v4"]]);
+  const afters: (string[] | undefined)[] = [];
+  const doc = renamed((_, after) => afters.push(after?.sort()));
+  await doc.rename("v1");
+  await Promise.all([doc.rename("v2"), doc.rename("v3")]);
+  await doc.rename("v4");
+  await doc.rename("v5");
+  expect(afters).toEqual([undefined, ["v1"], ["v1"], ["v2", "v3"], ["v4"]]);
 });
