@@ -61,6 +61,9 @@ The hottest document, 40 s, one build with a switch, in turn. The host took unde
 
 It is a trade: on full cores a long preview or report takes a third longer. A thread cannot take back a lowered priority, so each such job has a thread that ends with it. The revert's own write never fades.
 
+At first every look faded. That half undid an older fix, by which a report does not starve among other programs, and `promise_report_starves.py` missed it because the thread had ended before it looked.
+Now only a look beside a loop that works in ticks fades, and the script watches during the call.
+
 ### Short rounds by themselves
 
 The hottest document with more than its loops can take: `--rate 85000 --run-edits 300`, 30 s, about 100 reverts in each run, in turn. A first run without them is left out, since its ports were taken.
@@ -89,10 +92,27 @@ From the second pair of the full-size runs, before the short rounds.
 
 So half of the median lies outside the call: the request waits for a turn on the lane that has its connection and on its document's, and the slower replica for one before it shows the revert. The engine has a thirtieth.
 
+## The hottest document again
+
+cc387212, which also has the engine's first cheaper steps and copies. One run of 255 s on three one-core peers, whose disk other work shared. No request failed and no text was wrong. **It misses the target after the first minute.**
+
+| ms, by the minute | First | Second | Third | Fourth |
+| --- | --: | --: | --: | --: |
+| All edits, 99%, in stretches of 9 s | 30 to 47 | 32 to 145 | 52 to 561 | 53 to 10,879 |
+| A person's key on the loop, median | 0.22 | 0.21 | 0.20 | 0.22 |
+| An agent's request on the loop: mean; 99% | 0.28; 1.7 | 0.65; 5.8 | 0.77; 8.1 | 1.1; 11 |
+| A revert's write on the loop, median | 5.6 | 11 | 17 | 22 |
+| A preview, median | 375 | 467 | 668 | 676 |
+| The document, MB | 11 | 24 | 40 | 57 |
+
+What grows is the engine's work in redrafted clauses. In the fourth minute a commit took 1.7 s, and one peer handed on its 66 clients. The others then had a backlog for 12 s, and by the end the p99 was 53 ms again.
+
 ## What stands in the way
 
 - **The hottest document's lane.** People's keys were 190 of the loops' 585 seconds, and agents' tokens 15. A key steps over all that has crossed it, so a typist who waits twice as long sends half as many requests at twice the cost.
   That share does not shrink by batching. The lane fills, and all its documents wait: keys in the busiest took 130 ms at the median, against 31 in quiet ones, and both had a p99 of 0.6 to 1.2 s. No order of work cures that.
 - **The loops wait for their cores** for 125 s against 585 of running. Commit threads ran for 70 s, at 250 commits a second on each lane, and snapshots and other upkeep for 145.
 - **Stalls of over 5 ms,** for each lane and second: 0.7 by the node's chores, 0.6 by writing frames, and 1.5 by one request. They include the time without a core. A copy for a preview took up to 208 ms.
+- **Jobs on a document of over 32 MB run one at a time,** since each is taken to need four copies of it. In the fourth minute above, an agent's draft waited up to 2.6 s for a worker, and a preview or report 0.7.
+- **On a disk that commits within 1 ms the loop waits for that in each tick,** which was 30% of its time above. Not waiting while there is a backlog was not tried.
 - **A look or a revert that runs out of steps on the loop begins again** on a copy. No edit does: those are judged beforehand. In these runs no revert did either.

@@ -8,4 +8,4 @@ The copy stopped the loop for 7 to 300 ms, and got a tenth of a core, so the nex
 Now a key or a token counts an eighth, one alone never goes to a copy, a live writer's copy has a sure share, and agents and returning clients each get half as much of a full loop as people do.
 
 Tests: those of `retract-service/src/heavy.rs`, and `agents_and_returning_clients_keep_up_beside_people_who_fill_the_loop`.
-Cost: such a request can hold the loop for some 20 ms. [The essay](../long-tail.md) has the figures.
+Cost: in a much redrafted clause, such a request has held the loop for 55 ms. [The essay](../long-tail.md) has the figures.

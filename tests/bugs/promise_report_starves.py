@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from _peers import new, ok, token, up, verdict
@@ -28,8 +29,14 @@ def yielding_threads():
 
 def yielding_share():
     before, began = yielding_threads(), cpu(a)
-    ok(a, rita, f"{doc}/reverts/{revert}")
-    yielding = sum(seconds - before.get(task, 0) for task, seconds in yielding_threads().items())
+    seen = {}
+    with ThreadPoolExecutor() as pool:
+        report = pool.submit(ok, a, rita, f"{doc}/reverts/{revert}")
+        # A thread may end with its job.
+        while wait([report], 0.002).not_done:
+            seen |= yielding_threads()
+        report.result()
+    yielding = sum(seconds - before.get(task, 0) for task, seconds in (seen | yielding_threads()).items())
     time.sleep(0.2)
     return yielding / (cpu(a) - began)
 

@@ -409,8 +409,10 @@ pub struct Worker {
 impl Worker {
     /// Several short jobs of agents run at once, and together get about what one long one does.
     fn share(&self) -> Share {
+        // Beside a quiet loop a look would yield only to other programs, and starve.
+        let fades = self.ticket.demand.is_look && self.schedule.state().haste.is_of_use;
         match self.ticket {
-            Ticket { party, demand, .. } if party.rank < Rank::Agent && demand.is_look => Share::Fading,
+            Ticket { party, .. } if party.rank < Rank::Agent && fades => Share::Fading,
             Ticket { party, .. } if party.rank < Rank::Agent => Share::Equal,
             Ticket { demand, .. } if demand.is_long => Share::Half,
             _ => Share::Tenth,

@@ -153,12 +153,14 @@ fn agents_and_returning_clients_keep_up_beside_people_who_fill_the_loop() {
 }
 
 #[test]
-fn a_persons_long_look_fades_and_their_write_does_not() {
+fn a_persons_long_look_fades_beside_a_busy_loop_and_their_write_does_not() {
     let Loop { schedule, .. } = Loop::new();
     let share = |rank, is_look| {
         let worker = schedule.worker(Party { rank, author: 1 }, Demand { is_look, ..Demand::default() });
         worker.now_or_never().unwrap().share()
     };
+    assert_eq!(share(Rank::Revert, true), Share::Equal);
+    schedule.follow_ticks(true, Duration::ZERO);
     let shares = [share(Rank::Revert, true), share(Rank::Revert, false), share(Rank::Agent, true)];
     assert_eq!(shares, [Share::Fading, Share::Equal, Share::Tenth]);
 }
