@@ -129,7 +129,7 @@ test("wordui-7: a note is pasted in another tab before its cut is answered, and 
   await world.agreeOn(typed, doc, [ana, other, ben]);
   await pasteAfter(ana, "Today.");
   await ana.shows("That copy has only the words", ".notices");
-  await world.agreeOn(typed.replace("Today.", "Today.Late sums bear interest.[1]"), doc, [ana, other, ben]);
+  await world.agreeOn(typed.replace("Today.", "Today.Late sums bear interest."), doc, [ana, other, ben]);
   await expectNoteAtEnd(other);
 });
 
