@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use retract_prose::VALUE_CONTEXT;
+use rustc_hash::FxHashSet;
 
 use super::choices::{Decision, overlaps};
 use super::lens::{Edits, Supposal, When};
@@ -175,12 +176,12 @@ impl Survey<'_> {
         edits.dedup();
         // What stood between two keys of a row is nobody's.
         edits.truncate(8 * MOST_WITNESSES);
-        let passing = Vec::from_iter(edits.iter().filter_map(|&op| key_before(view, op)));
+        let keys = edits.iter().copied().chain(self.edited(passage, &own, 1).map(|cell| cell.writer));
+        let passing = FxHashSet::from_iter(keys.inspect(|_| spend(1)).filter_map(|op| key_before(view, op)));
         edits.retain(|op| !passing.contains(op));
         edits.truncate(MOST_WITNESSES);
-        edits.extend(
-            cells.iter().map(|&cell| window.cells[cell as usize].writer).max_by(|a, b| view.history.by_age(a, b)),
-        );
+        let writers = cells.iter().map(|&cell| window.cells[cell as usize].writer);
+        edits.extend(writers.max_by(|a, b| view.history.by_age(a, b)).filter(|op| !passing.contains(op)));
         let context = window.around(&own, WITNESS_CONTEXT, &window.all());
         let mut versions = edits.into_iter().map(|op| When::After(Edits::from_elem(op, 1)));
         versions.any(|when| window.read(&context, &self.scene.lens(when)).has_pair(cells))
