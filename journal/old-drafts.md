@@ -18,7 +18,7 @@ An earlier trial, on 600 dense stories of which 34 had a fault:
 
 None of those mended the undo of a revert that edits had not seen.
 
-## What we do
+## The first design: watch eight runs
 
 - An edit *watches* the eight runs that were last taken back, in Lamport order, so all replicas agree. Its walks pass over all other drafts (`rules/drafts.rs`).
 - The undo of an unwatched run judges each site for the later edits there, and writes their holds (`rules/earlier.rs`).
@@ -68,12 +68,6 @@ Replaying `sveltecomponent`, which has no revert, takes 1.4% more instructions i
 
 So the aim of twice a new document's cost is missed by far.
 
-## What to try next
-
-1. Let the tree jump over drafts, as `tree/skipping.rs` does over idle slots, and let digests leave out unwatched deletions. That removes the linear part.
-2. Have a server write an old undo's holds for the edits that raced it. Then no run need be watched, and an edit costs what it does in a new document. The same would serve two old drafts that are both undone, which now show side by side.
-3. Pass over the markers of reverted moves, and over drafts in `review/`, whose line repairs still count them among 20,000 slots.
-
 ## What its tester found
 
 Two wrong texts are new with this design, and both need a draft with eight later reverted runs. One take-back of an author can be enough for that.
@@ -81,4 +75,62 @@ Two wrong texts are new with this design, and both need a draft with eight later
 - An edit is out while the old draft returns, and then comes back itself: `is not not liable`, with no mark (`revert_two_undos_double_a_not_after_a_sweep.py`). The undo writes holds only for edits that are in effect.
 - The old undo races an edit: `60 45 days` (`revert_old_undo_that_races_an_edit_shows_both.py`).
 
-The second point above would mend both. We keep the design, since the bugs that it mends needed only two drafts and a plain revert.
+The second design mends both.
+
+## The second design: watch none, once there are many
+
+Watching eight runs made an edit judge eight sites, and passing the others was linear. Both grew in the documents that are busiest. Now:
+
+- Once more than eight runs of a document have been taken back, an edit watches none. Until then it watches all, as before.
+- Whoever brings a draft and a later edit together writes the holds: the undo of either, a redo, a revert of part of the later run, or a server after a race.
+  `rules/meetings.rs` finds the pairs, and `rules/returns.rs` steps back to the edit's own version and judges there.
+- A keep no longer excuses each draft's deletion, and a deleted paragraph no longer covers each draft in it. Both wait for the undo too.
+- The tree remembers which fragments and subtrees are only drafts, and walks jump them (`checkout/tree/drafts.rs`). Digests leave out the deletions of drafts.
+
+### Costs
+
+Steps, in the tests' tree of four fragments a leaf. Up to eight drafts are watched, so the dearest edits are now those with eight.
+
+| Drafts | 0 | 2 | 8 | 9 | 20 | 200 | 600 |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Twenty keys, before | 412 | 3,970 | | | 18,379 | 108,542 | |
+| Twenty keys | 412 | 4,019 | 11,180 | 784 | 918 | 1,104 | 1,103 |
+| An agent's word, before | 166 | 187 | | | 1,934 | 10,786 | |
+| An agent's word | 166 | 187 | 591 | 290 | 525 | 659 | 748 |
+| Deleting the clause | 1,368 | 9,394 | 42,549 | 8,022 | 11,896 | 17,248 | 17,740 |
+
+After 1,000 reverted moves of the clause the three take about 1,000, 170 and 10,000. With the jumps and the shorter digests turned off, six aged stories gave the same changes and reports.
+
+The cost is flat from about 200 drafts on, but the aim of twice a new document's is still missed. A step is a fragment or a mark, and a new clause is one fragment, where drafts have cut ours at every word.
+The rest is spread thin. Of the deletion's 17,000 steps `value::spots` has 3,400 and `bearing::claims` 2,400, and the jumps themselves 2,300. Of the keys' 1,000, the first key has 400, since its place is chosen with and without drafts.
+
+The undo pays. With two later edits in the clause:
+
+| Drafts | 2 | 20 | 200 |
+| --- | --: | --: | --: |
+| Undoing the oldest | 3,307 | 12,127 | 65,128 |
+| Undoing the latest | 2,580 | 2,296 | 9,188 |
+
+Those were counted with no run ever watched, and not for the first design. Stepping back to an edit costs as much as the history since that edit, once for the whole undo.
+
+### Faults
+
+`count --aged` on the Bonterms and Series Seed contracts, from seed 83,000,000, has a fault in 17 of 100 stories, and had in 22. We mended by those seeds.
+
+### What failed
+
+- **Judging at the present, with the draft supposed out.** Of 600 dense stories 40 had a fault and not 35, and of 100 aged 40 and not 22. Later edits had overwritten the words that were a hold's reason.
+  At the edit's own version it was 29 aged, and 20 once `keep` no longer trusted a double space that stood only between two keys.
+- **Holds that outlast their draft.** Their keeps showed a third run's reverted words, and undoing the undo was not exact. A hold now needs the draft's edit too.
+- **A server that judges all edits near a race.** It found holds that the same steps in turn do not write, so the text depended on the race. It judges only what the undo had not seen.
+- **Watching none from the first revert on.** On random stories it is as good: 34 of 600 dense and 20 of 100 aged. But 12 of the stored stories, which each once failed, end otherwise, and so did 3 stories of `paragraphs`.
+  Four of the 12 have a fault: twice a piece of the draft's word shows after a race, once a hop is missing, and once an undo between two keys hides the draft's word.
+  We had no time to mend those, so young documents still watch. **Documents with many drafts have these faults**, now also for their latest drafts. To see them, make `has_many_drafts` always true.
+- **Moves that see no drafts.** A sentence that had been added to the last line, and reverted, stayed behind when that line moved. A move has all drafts in view.
+
+### What to try next
+
+1. Let the undo also write the claims on values and the soft spaces that edits have left out. `value::spots` and `spaces::missing` are functions of a sight, so `returns.rs` can call them. Let a hop look at drafts.
+   Then no document need watch, and the rules about undos in `blanks.rs`, `spaces.rs` and `bearing.rs` can go.
+2. Jump over the markers of reverted moves. `markers_between` lists them all, so deleting a clause still grows with the moves: 5,100 steps after 200, and 10,000 after 1,000.
+3. Pass over drafts in `review/`.

@@ -7,7 +7,7 @@ use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
-use crate::rules::{Watched, pin_gaps, plain_keystroke};
+use crate::rules::{Drafts, pin_gaps, plain_keystroke};
 use crate::{Change, Hash, Key, Splice};
 
 const SEARCH_BUDGET: u32 = 2_000_000;
@@ -47,7 +47,8 @@ pub(crate) struct Draft<'a> {
     pub models: Vec<(Slots, Slot)>,
     /// The offset of the request's only splice, and how much that deletes, if it is known to need the rules.
     pub not_plain: Option<(usize, usize)>,
-    pub watched: Watched,
+    /// What the rules see of the work that stands taken back.
+    pub drafts: Drafts,
     /// If there are notes, the number of the first operation of each step so far.
     step_starts: Vec<u32>,
 }
@@ -55,6 +56,7 @@ pub(crate) struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// `checkout` shows the parents.
     pub fn new(history: &'a mut History, checkout: &'a mut Checkout, footing: &'a Footing, watch: Watch<'a>) -> Self {
+        let drafts = Drafts::at(checkout.view(history));
         Self {
             history,
             checkout,
@@ -72,7 +74,7 @@ impl<'a> Draft<'a> {
             turned_past: None,
             models: Vec::new(),
             not_plain: None,
-            watched: Watched::default(),
+            drafts,
             step_starts: Vec::new(),
         }
     }

@@ -66,7 +66,8 @@ pub(crate) struct History {
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
-    takings_back: BTreeSet<levels::TakingBack>,
+    /// The operations by which reviewers have taken edits back, each with the target.
+    takings_back: Vec<(Op, u32)>,
     pub created: bool,
     /// How many characters all chains hold.
     pub chars: usize,
