@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use retract_api::{Code, Named, Relocate};
+use retract_api::{Code, Edit, Named, Relocate};
 use retract_prose::{Clause, Difference, Page, RelocateError, Side, Span};
-use retract_text::Unit;
+use retract_text::{ChangeId, Document, Unit, Version};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
 use super::resolve::{Naming, Placed, before, quote_failure, quoted, with_passages};
+use super::word::Source;
 
 pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
@@ -29,6 +30,43 @@ pub fn place(page: &Page, edit: &Relocate, unit: Unit) -> Result<Placed> {
     };
     let gaps = gaps_at(text, seams(&moves).into_iter().chain([passage.chars.start, passage.chars.end]));
     Ok((moves, [relied_on(&edit.moved, &passage), relied_on(target, &place), gaps].concat()))
+}
+
+/// Whether its run has itself parted what a change's `moves` brought together. That counts only while their names mean
+/// what they meant then, since making them again would otherwise move other text.
+pub fn is_reversed(document: &mut Document, change: &ChangeId, moves: &[Edit]) -> Result<bool> {
+    if !document.is_move_superseded(change)? {
+        return Ok(false);
+    }
+    let base = document.base_of(change)?;
+    let named = [named_at(document, Some(&base), moves)?, named_at(document, None, moves)?];
+    let [Some(then), Some(now)] = named else { return Ok(false) };
+    let mut places = Vec::new();
+    for (then, now) in then.into_iter().zip(now) {
+        // A passage is known by its middle, since a number at its edge may be replaced and left behind.
+        let middle = then.start.midpoint(then.end);
+        let place = document.anchor_range_at(&base, middle..middle + 1, Unit::Scalar)?.start;
+        if !document.offset_of(&place).is_some_and(|at| now.contains(&(at.chars as usize))) {
+            return Ok(false);
+        }
+        places.push(place);
+    }
+    for &pair in places.as_chunks().0 {
+        if !document.have_later_moves_parted(change, pair)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// The passage and then the target of each move, at a version or now, if all are found there.
+fn named_at(document: &mut Document, version: Option<&Version>, moves: &[Edit]) -> Result<Option<Vec<Range<usize>>>> {
+    let page = Source::of(document, version)?.page()?;
+    let outline = page.outline();
+    let moves = moves.iter().filter_map(|edit| if let Edit::Relocate(it) = edit { Some(it) } else { None });
+    let names = moves.flat_map(|it| [&it.moved].into_iter().chain(&it.before).chain(&it.after));
+    let chars = |named| Some(span_of(&page, &outline, named, false, Unit::Scalar).ok()?.chars);
+    Ok(names.map(|named| chars(named).filter(|it| !it.is_empty())).collect())
 }
 
 /// A clause whose end is in doubt is refused if the caller `needs_end`.

@@ -346,10 +346,12 @@ pub async fn is_undone(handle: &Handle, change: ChangeId, edits: &[Edit], renumb
     } else if !is_some_reverted && !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
         return Ok(false);
     }
-    let only_moves = edits.iter().all(|edit| matches!(edit.bare(), Edit::Relocate(_)));
+    let moves = edits.iter().all(|edit| matches!(edit, Edit::Relocate(_))).then(|| edits.to_vec());
     handle
         .on_copy(move |copy| {
-            if only_moves && copy.is_move_superseded(&change)? {
+            if let Some(moves) = moves
+                && super::relocate::is_reversed(copy, &change, &moves)?
+            {
                 return Ok(true);
             }
             let (present, lacking) = (copy.text(), copy.text_lacking(&change)?);

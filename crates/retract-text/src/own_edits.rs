@@ -6,7 +6,7 @@ use crate::checkout::{Standing, View, Watch};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Slot, Slots, Target};
 use crate::review::without;
 use crate::rules::deleted;
-use crate::{ChangeId, Document, Error, RunId, Version};
+use crate::{Anchor, ChangeId, Document, Error, RunId, Version};
 
 impl Document {
     /// Whether the run has edits that `version` lacks. Costs in proportion to the changes since.
@@ -88,7 +88,22 @@ impl Document {
         })
     }
 
-    /// Whether its run's later moves have parted words that a change's moves put side by side. It goes by the
+    /// Whether its run's later moves, apart from anyone else's, have changed the order of two places or the words between.
+    pub fn have_later_moves_parted(&mut self, change: &ChangeId, places: [Anchor; 2]) -> Result<bool, Error> {
+        let (own, cuts) = (self.find_edit_run(change.run)?, self.cuts_at(&(*change).into())?);
+        let runs = BTreeSet::from_iter(cuts.iter().map(|cut| self.history.chain(cut.chain).run));
+        let moves_of = |run| Target { run, edits: Ops::normalize(self.moves_in(&self.beyond(run, &cuts))), own: false };
+        let all = Vec::from_iter(runs.into_iter().map(moves_of));
+        let others = Vec::from_iter(all.iter().filter(|it| it.run != own).cloned());
+        let between = |document: &Self| {
+            let [one, other] = places.map(|it| document.offset_of(&it).map_or(0, |at| at.chars as usize));
+            let text = document.view().slice(one.min(other)..one.max(other));
+            (one < other, String::from_iter(text.split_whitespace()))
+        };
+        Ok(self.without_all(others, between) != self.without_all(all, between))
+    }
+
+    /// Whether its run's later moves have parted any words that a change's moves put side by side. It goes by the
     /// characters themselves, so edits of the moved words make no difference. A change that moved nothing found its
     /// text in place, and any later move may have ended that.
     pub fn is_move_superseded(&mut self, change: &ChangeId) -> Result<bool, Error> {
@@ -126,7 +141,11 @@ impl Document {
     }
 
     fn without<T>(&mut self, target: Target, read: impl FnOnce(&Self) -> T) -> T {
-        let targets: Vec<_> = (!target.edits.is_empty()).then_some(target).into_iter().collect();
+        self.without_all(vec![target], read)
+    }
+
+    fn without_all<T>(&mut self, mut targets: Vec<Target>, read: impl FnOnce(&Self) -> T) -> T {
+        targets.retain(|it| !it.edits.is_empty());
         self.present.suppose(&self.history, &targets, &[], &mut Watch::Nothing);
         let found = read(self);
         self.present.suppose(&self.history, &[], &targets, &mut Watch::Nothing);
