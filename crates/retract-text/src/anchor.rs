@@ -10,13 +10,13 @@ use std::str::FromStr;
 use crate::checkout::{Standing, View};
 use crate::codec::{Bytes, Sink};
 use crate::history::History;
-use crate::local::{ChainIx, Effect, Op, RunIx, Slot};
+use crate::local::{ChainIx, Effect, Link, Op, RunIx, Slot};
 use crate::rules::deleted;
 use crate::{Document, Error, RunId, Size, Unit, Version};
 
 /// An operation's digest reads this many of its characters.
 const DIGESTED_CHARS: u32 = 32;
-/// A cut's paste is looked for this many operations before and after it.
+/// A cut's paste is looked for this many operations after it.
 const PASTE_REACH: u32 = 200;
 /// A stretch follows its words through so many cuts and pastes in a row.
 const MOST_PASTES: usize = 16;
@@ -131,45 +131,37 @@ impl View<'_> {
     /// Where a stretch's words show, if they were cut and pasted as too little to be a move.
     fn pasted_stretch(self, range: &AnchorRange) -> Option<Range<Size>> {
         let mut ends = [self.history.slot_of(&range.start)?, self.history.slot_of(&range.end)?];
-        let mut passed = vec![self.history.writer(ends[0])];
-        while passed.len() <= MOST_PASTES && range.start != range.end {
+        (range.start != range.end).then_some(())?;
+        for _ in 0..MOST_PASTES {
             let fragment = self.fragment(self.point_before(ends[0]).at);
             let cuts = self.marks().hiders(fragment.marks(), ends[0].n).map(|(_, op)| op);
             let mut cuts = Vec::from_iter(cuts.filter(|&op| self.standing(op) == Standing::InEffect));
             cuts.sort_by(|a, b| self.history.by_age(a, b));
-            ends = cuts.into_iter().find_map(|cut| self.copies_in_paste(cut, ends, &passed))?;
+            ends = cuts.into_iter().find_map(|cut| self.copies_in_paste(cut, ends))?;
             let stretch = self.offset_of(self.point_before(ends[0]))..self.offset_of(self.point_after(ends[1]));
             if stretch.start < stretch.end {
                 return Some(stretch);
             }
-            passed.push(self.history.writer(ends[0]));
         }
         None
     }
 
-    /// Two characters of a cut, in the nearest edit of its run that only wrote the same words and is not `passed`.
-    fn copies_in_paste(self, cut: Op, ends: [Slot; 2], passed: &[Op]) -> Option<[Slot; 2]> {
-        let history = self.history;
-        let taken_by = |op: Op| Vec::from_iter(history.effects(op).iter().filter_map(deleted).flat_map(|it| it.each()));
+    /// Two characters of a cut, in the paste that named it.
+    fn copies_in_paste(self, cut: Op, ends: [Slot; 2]) -> Option<[Slot; 2]> {
+        let (history, held) = (self.history, self.history.chain(cut.chain));
+        let mut pastes = Vec::new();
+        held.each_effect(cut.seq..held.next_seq.min(cut.seq + PASTE_REACH), |seq, effect| {
+            pastes.extend((effect == Effect::Op(Link::Judges, cut)).then_some(Op { seq, ..cut }));
+        });
+        let paste = pastes.into_iter().find(|&op| self.standing(op) == Standing::InEffect)?;
         let is_solid = |slot: &Slot| !history.char(*slot).is_whitespace();
-        let taken = history.written(cut.into()).is_empty().then(|| taken_by(cut))?;
+        let taken = Vec::from_iter(history.effects(cut).iter().filter_map(deleted).flat_map(|it| it.each()));
         let [first, last] = ends.map(|end| taken.iter().position(|&it| it == end));
         let solid_among = |slots: &[Slot]| slots.iter().filter(|it| is_solid(it)).count();
         let (first, last) = (solid_among(&taken[..first?]), solid_among(&taken[..=last?]).checked_sub(1)?);
-        let words = Vec::from_iter(taken.iter().copied().filter(is_solid).map(|it| history.char(it)));
-        let held = history.chain(cut.chain).numbers::<true>();
-        let near = (1..=PASTE_REACH).flat_map(|by| [cut.seq.checked_add(by), cut.seq.checked_sub(by)]).flatten();
-        near.filter(|seq| first <= last && held.contains(seq)).map(|seq| Op { seq, ..cut }).find_map(|op| {
-            let written = history.written(op.into());
-            let is_alike = written.len() as usize >= words.len().max(2)
-                && written.each().filter(is_solid).map(|it| history.char(it)).eq(words.iter().copied());
-            let is_paste = is_alike
-                && self.standing(op) == Standing::InEffect
-                && !passed.contains(&op)
-                && !taken_by(op).iter().any(is_solid);
-            let nth = |n| written.each().filter(is_solid).nth(n);
-            is_paste.then(|| Some([nth(first)?, nth(last)?])).flatten()
-        })
+        let copies = Vec::from_iter(history.written(history.whole_edits(paste.into())).each().filter(is_solid));
+        let words = taken.into_iter().filter(is_solid).map(|it| history.char(it));
+        (first <= last && words.eq(copies.iter().map(|&it| history.char(it)))).then(|| [copies[first], copies[last]])
     }
 
     pub(crate) fn offset_of_anchor(self, anchor: &Anchor) -> Option<Size> {

@@ -14,7 +14,7 @@ const SEARCH_BUDGET: u32 = 2_000_000;
 const PARTS_BUDGET: usize = 500;
 
 /// How far a draft had got.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Progress {
     seq: u32,
     events: usize,

@@ -141,7 +141,7 @@ pub(crate) enum Link {
     Release = 10,
     /// This operation is in effect only while that one is.
     Needs,
-    /// The opening of the run whose replacement this claim is about.
+    /// The opening of the run whose replacement this claim is about. After a paste that is too short to move, its cut.
     Judges,
     /// One end of the span that a revert selected.
     SpanEnd,

@@ -202,6 +202,37 @@ fn a_paste_is_typed_if_its_cut_is_undone_spent_anothers_or_no_cut() {
 }
 
 #[test]
+fn a_stretch_follows_a_few_words_only_to_the_paste_that_names_their_cut() {
+    for case in ["pasted", "typed", "typed first", "quoted", "another cut", "typed and pasted", "undone"] {
+        let mut desk = Desk::new("Ann is not liable. Ben may assign. Cy may sell. Di may not.", 1);
+        let named = [(desk.document.anchor_range(7..10), desk.open("Ben"))];
+        let run = desk.open(if case == "quoted" { "bot" } else { "Ana" });
+        let before = |desk: &Desk, word| splice(desk.document.text().find(word).unwrap(), 0, "not ");
+        if case == "typed first" {
+            desk.write(run, None, Step::Typed(before(&desk, "assign")));
+        }
+        let mut cut = desk.replace(run, "not ", "");
+        match case {
+            "typed" | "typed and pasted" => _ = desk.write(run, None, Step::Typed(before(&desk, "assign"))),
+            "quoted" => _ = desk.write(run, None, Step::Compared(before(&desk, "assign"))),
+            "another cut" => cut = desk.replace(run, " not", ""),
+            _ => {}
+        }
+        if matches!(case, "pasted" | "another cut" | "typed and pasted" | "undone") {
+            let paste = desk.write(run, None, Step::Pasted(before(&desk, "sell"), cut.head()));
+            if case == "undone" {
+                let undo = OwnUndo { run, base: None, first: paste, last: paste, redo: false, key: None };
+                desk.document.undo_own(&undo).unwrap();
+            }
+        }
+        let (text, stretch) = (desk.document.text(), desk.document.stretches_of(&named).remove(0).unwrap());
+        let pasted = text.find("not sell").filter(|_| case.ends_with("pasted")).map(|at| at..at + 3);
+        let shown = Some(stretch.start.chars as usize..stretch.end.chars as usize).filter(|it| !it.is_empty());
+        assert_eq!((pasted.is_some(), shown), (case.ends_with("pasted"), pasted), "{case}: {text}");
+    }
+}
+
+#[test]
 fn a_cut_that_took_less_than_the_clipboard_holds_is_pasted_as_it_was_taken() {
     for (taken, clipboard) in [(PAY, ["not ", PAY].concat()), ("pay each", "pay not each".to_owned())] {
         let mut desk = Desk::new(&[PAY, REST].concat(), 1);

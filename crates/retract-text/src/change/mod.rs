@@ -53,7 +53,7 @@
 //! | 8 | Close | The time in milliseconds | No |
 //! | 10 | Release | An operation, which is withdrawn while this one is in effect | Yes |
 //! | 11 | Needs | An operation, without which this one is not in effect. In a reviewer's run, only on one that ends or spares no other. | Yes |
-//! | 12 | Judges | The opening of the run whose replacement this claim is about. In the revert of an author, that of a run of which it found a part taken back. In the companions with which release ff5ea87e took back an author it named other steps, and is no longer read. | No |
+//! | 12 | Judges | The opening of the run whose replacement this claim is about. After a paste that is too short to move, the cut that it named. In the revert of an author, that of a run of which it found a part taken back. In the companions with which release ff5ea87e took back an author it named other steps, and is no longer read. | No |
 //! | 13 | Span end | An operation at one end of the span that a revert selected | No |
 //! | 14, 15, 16 | Destination, opens, closes | A marker. A move lists its destination, and then each part's two ends. | Yes |
 //! | 17 | Withdraw | A target, which is withdrawn while this operation is in effect | Yes |

@@ -7,10 +7,10 @@ use super::halves::{Half, flows_on};
 use super::{splice, turns};
 use crate::checkout::View;
 use crate::draft::Draft;
-use crate::local::{Op, Ops, RunIx};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx};
 use crate::{Head, Splice};
 
-/// Writes nothing, and says so, if the paste is ordinary typing after all.
+/// Writes nothing, and says so, if there is no such cut.
 pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     let Some(cut) = standing_cut(draft.view(), draft.run(), cut) else { return false };
     let (Splice { at, delete, insert }, text) = (*pasted, cut.text(draft.view()));
@@ -18,7 +18,13 @@ pub(super) fn write(draft: &mut Draft, pasted: &Splice, cut: &Head) -> bool {
     let moves = can_move(&text) || text.contains('\u{FFFC}') || cut.empties_line(draft.view());
     // A few words are typed anew. Some of those on the clipboard may have left before the cut reached them.
     if !moves && text.len() >= insert.len() {
-        return false;
+        let start = draft.progress();
+        super::write_splice(draft, pasted, true, true);
+        if !insert.is_empty() && draft.progress() != start {
+            // Only by this can a comment tell its words from equal ones.
+            draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Judges, cut.first())]));
+        }
+        return true;
     }
     if delete > 0 {
         splice::write(draft, &Splice { at, delete, insert: "" });
