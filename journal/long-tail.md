@@ -114,5 +114,6 @@ What grows is the engine's work in redrafted clauses. In the fourth minute a com
 - **The loops wait for their cores** for 125 s against 585 of running. Commit threads ran for 70 s, at 250 commits a second on each lane, and snapshots and other upkeep for 145.
 - **Stalls of over 5 ms,** for each lane and second: 0.7 by the node's chores, 0.6 by writing frames, and 1.5 by one request. They include the time without a core. A copy for a preview took up to 208 ms.
 - **Jobs on a document of over 32 MB run one at a time,** since each is taken to need four copies of it. In the fourth minute above, an agent's draft waited up to 2.6 s for a worker, and a preview or report 0.7.
-- **On a disk that commits within 1 ms the loop waits for that in each tick,** which was 30% of its time above. Not waiting while there is a backlog was not tried.
+- **On a disk that commits within 1 ms the loop waits for that in each tick,** which was 30% of its time above. Not waiting while there is a backlog gained nothing: under the overload above,
+  a keystroke's median was 76, 86 and 70 ms, against 80, 64 and 80.
 - **A look or a revert that runs out of steps on the loop begins again** on a copy. No edit does: those are judged beforehand. In these runs no revert did either.
