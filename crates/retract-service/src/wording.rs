@@ -188,7 +188,7 @@ impl Wording<'_> {
         }
     }
 
-    async fn relists(&self) -> Result<bool> {
+    async fn relists(&self) -> Result<[bool; 2]> {
         let (doc, writer) = (self.handle.doc, self.handle.caller.writer());
         let run = self.handle.with(|node, now| Ok(self.run.or_else(|| node.automatic_run(now, doc, &writer)))).await?;
         self.handle.read(|document| Ok(document.relists(run))).await

@@ -27,7 +27,7 @@ impl Level {
 
     /// Has a document write only what every server of this level reads as it is meant.
     pub(crate) fn govern(self, document: &mut Document) {
-        document.allow_relisting(self >= Self::SECOND);
+        document.allow_relisting(self >= Self::SECOND, self >= Self::THIRD);
         document.number_steps_by(match self {
             Self::FIRST => Some(5),
             Self::SECOND => Some(6),

@@ -18,6 +18,7 @@ pub struct Document {
     pub(crate) pool: Pool,
     pub(crate) is_importing: bool,
     pub(crate) may_relist: bool,
+    pub(crate) may_take_up_counts: bool,
     /// [`Self::number_steps_by`].
     pub(crate) rules_of_steps: Option<u32>,
     /// During [`Self::in_a_hurry`], until the planning begins.
@@ -45,9 +46,10 @@ impl Document {
         Self { is_importing: true, ..Self::default() }
     }
 
-    /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 would misread those.
-    pub fn allow_relisting(&mut self, is_allowed: bool) {
-        self.may_relist = is_allowed;
+    /// Lets the runs that begin from now on take a moved Word paragraph into its new list. Release 492499d6 would misread those,
+    /// and f89a2b2c those that do so `at_seams`, where one list takes up the count of another.
+    pub fn allow_relisting(&mut self, is_allowed: bool, at_seams: bool) {
+        (self.may_relist, self.may_take_up_counts) = (is_allowed, at_seams);
     }
 
     /// Gives the reverts and undos from now on an earlier number of the edit rules. Releases 492499d6 and f89a2b2c take one
@@ -56,11 +58,11 @@ impl Document {
         self.rules_of_steps = rules;
     }
 
-    /// Whether a run's moves do that, or else those of a new one.
-    pub fn relists(&self, run: Option<crate::RunId>) -> bool {
-        match run.and_then(|run| self.history.find_run(run).ok()) {
-            Some(run) => self.history.run(run).opening.relists(),
-            None => self.may_relist,
+    /// Whether a run's moves relist, and whether at seams too, or else those of a new one.
+    pub fn relists(&self, run: Option<crate::RunId>) -> [bool; 2] {
+        match run.and_then(|run| self.history.find_run(run).ok()).map(|run| &self.history.run(run).opening) {
+            Some(opening) => [opening.relists(), opening.takes_up_counts],
+            None => [self.may_relist, self.may_take_up_counts],
         }
     }
 

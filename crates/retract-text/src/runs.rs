@@ -122,6 +122,7 @@ impl Document {
         let history = &self.history;
         let keeps_lists = role != Role::Attributes && history.attachment().is_some() && !self.may_relist;
         let mut opening = Opening::new(role, signature);
+        opening.takes_up_counts = role == Role::Edits && history.attachment().is_some() && self.may_take_up_counts;
         if matches!(role, Role::Revert | Role::Undo(_)) {
             opening.rules = self.rules_of_steps.unwrap_or(opening.rules);
         }

@@ -39,8 +39,9 @@ pub struct Traced {
     pub traces: Vec<Trace>,
     /// The characters that each move has taken.
     pub moved: Vec<Range<u32>>,
-    /// Those of them whose numbered paragraphs join the list that they come into.
-    pub relisting: Vec<Range<u32>>,
+    /// Those of them whose numbered paragraphs join the list that they come into, each with whether it does so
+    /// where one list takes up the count of another.
+    pub relisting: Vec<(Range<u32>, bool)>,
     /// In a redline, the outside runs whose edits stay tracked although its older version has them.
     pub open: Vec<RunId>,
 }
@@ -287,8 +288,9 @@ impl View<'_> {
         for one in self.applied_moves() {
             let (at, len) = self.ends_of(&one).0;
             traced.moved.push(shifted(at.chars)..shifted((at + len).chars));
-            if history.run(history.chain(one.op.chain).run).opening.relists() {
-                traced.relisting.extend(traced.moved.last().cloned());
+            let opening = &history.run(history.chain(one.op.chain).run).opening;
+            if opening.relists() {
+                traced.relisting.extend(traced.moved.last().map(|chars| (chars.clone(), opening.takes_up_counts)));
             }
         }
         traced

@@ -72,7 +72,8 @@ pub struct State {
     /// The characters that each move has taken. The order alone cannot tell those from the ones that they have passed.
     pub moved: Vec<Range<u32>>,
     /// Those of them whose paragraphs count in the list that they have come into. Earlier releases' moves did not.
-    pub relisting: Vec<Range<u32>>,
+    /// With each is whether they do so where one list takes up the count of another.
+    pub relisting: Vec<(Range<u32>, bool)>,
     /// The authors of a redline whose changes were already tracked in its base.
     pub open: FxHashSet<u32>,
     /// In that base, in order, insertions of theirs that have been edited since. They go out as inserted, also if deleted.
@@ -117,8 +118,9 @@ impl State {
             let (old, new) = starts[starts.partition_point(|it| it.0 <= at) - 1];
             if self.inserter(at).is_some() { new } else { new + at - old }
         };
-        let [moved, relisting] =
-            [&self.moved, &self.relisting].map(|all| all.iter().map(|it| follow(it.start)..follow(it.end)).collect());
+        let moved = self.moved.iter().map(|it| follow(it.start)..follow(it.end)).collect();
+        let relisting =
+            self.relisting.iter().map(|(it, at_seams)| (follow(it.start)..follow(it.end), *at_seams)).collect();
         Self { moved, relisting, ..rest }
     }
 

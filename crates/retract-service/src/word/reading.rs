@@ -77,17 +77,17 @@ impl Source {
     }
 
     pub fn page(&self) -> Result<Page> {
-        self.page_for_moves(true)
+        self.page_for_moves([true; 2])
     }
 
-    /// One that predicts the numbers after the moves of a run, which `relists` or not.
-    pub fn page_for_moves(&self, relists: bool) -> Result<Page> {
+    /// One that predicts the numbers after the moves of a run, which `relists` or not, and `at_seams` or not.
+    pub fn page_for_moves(&self, [relists, at_seams]: [bool; 2]) -> Result<Page> {
         let Some((map, state)) = self.open()? else { return Ok(self.text().into()) };
         let layout = Layout::new(&map, &state);
         let paragraphs = layout.paragraphs(0..u32::MAX).map(|one| describe(one, |at, len| (at, len)));
         let signed =
             layout.signed_stretches().into_iter().map(|(own, signs)| (own.start as usize..own.end as usize, signs));
-        let count = layout.counter();
+        let count = layout.counter(at_seams);
         Ok(page_of(self.text().to_owned(), paragraphs.collect())
             .without_models(|at| layout.is_wrapped(at as u32))
             .with_signs(signed)

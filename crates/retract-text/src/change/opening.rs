@@ -21,6 +21,9 @@ const RELISTING_RULES: u32 = 6;
 /// Is added to the number of the rules. Earlier releases read that as rules that they do not know, and would refuse a flag.
 const KEEPS_LISTS: u32 = 64;
 
+/// Is added to it likewise, from format level 3 on.
+const TAKES_UP_COUNTS: u32 = 128;
+
 const HAS_TOKEN: u8 = 64;
 
 fn rules_for(role: Role) -> u32 {
@@ -56,11 +59,20 @@ pub(crate) struct Opening {
     pub rules: u32,
     /// Its moves are read as under the rules before [`RELISTING_RULES`], since some server knows no others.
     keeps_lists: bool,
+    /// A Word paragraph that it moves to where a list takes up the count of another counts in the later list.
+    pub takes_up_counts: bool,
 }
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role), keeps_lists: false }
+        Self {
+            role,
+            signature: signature.clone(),
+            format: FORMAT,
+            rules: rules_for(role),
+            keeps_lists: false,
+            takes_up_counts: false,
+        }
     }
 
     pub fn with_import(self, is_importing: bool) -> Self {
@@ -116,7 +128,8 @@ impl Opening {
             out.varint(*issued_ms);
         }
         if self.format > 1 {
-            out.varint((self.rules + if self.keeps_lists { KEEPS_LISTS } else { 0 }).into());
+            let marks = u32::from(self.keeps_lists) * KEEPS_LISTS + u32::from(self.takes_up_counts) * TAKES_UP_COUNTS;
+            out.varint((self.rules + marks).into());
         }
     }
 
@@ -146,6 +159,14 @@ impl Opening {
         let token = has_token.then(&mut token).transpose()?;
         let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0, token };
         let rules = if format > 1 { reader.u32()? } else { 1 };
-        Ok(Self { role, signature, format, rules: rules & !KEEPS_LISTS, keeps_lists: rules & KEEPS_LISTS != 0 })
+        let [keeps_lists, takes_up_counts] = [KEEPS_LISTS, TAKES_UP_COUNTS].map(|mark| rules & mark != 0);
+        Ok(Self {
+            role,
+            signature,
+            format,
+            rules: rules & !(KEEPS_LISTS | TAKES_UP_COUNTS),
+            keeps_lists,
+            takes_up_counts,
+        })
     }
 }

@@ -32,8 +32,8 @@ struct Listing {
 
 impl Layout<'_> {
     /// Gives the numbers of any lines, each of which is like the one of this text with some index, and some of which have been
-    /// moved. A bullet is none.
-    pub fn counter(&self) -> impl Fn(&[usize], Vec<Range<usize>>) -> Vec<Option<String>> + use<> {
+    /// moved, by a run that relists `at_seams` or not. A bullet is none.
+    pub fn counter(&self, at_seams: bool) -> impl Fn(&[usize], Vec<Range<usize>>) -> Vec<Option<String>> + use<> {
         let map = Map { lists: self.map.lists.clone(), levels: self.map.levels.clone(), ..Map::default() };
         let lines = self.lines.split_inclusive(|line| !line.is_in_field(&self.tokens));
         let own = |lines: &[Line]| {
@@ -43,7 +43,7 @@ impl Layout<'_> {
         move |likes, moved| {
             let entries = likes.iter().map(|&like| lines.get(like).map(|it| it.0).unwrap_or_default());
             let (mut lists, mut counter) = (Lists { map: &map, lines: entries.collect() }, Counter::of(&map));
-            lists.relist(moved);
+            lists.relist(moved.into_iter().map(|lines| (lines, at_seams)).collect());
             let numbers = likes.iter().zip(lists.lines).map(|(&like, Entry { look, .. })| {
                 let (last, in_field) = lines.get(like)?.1.split_last()?;
                 in_field.iter().for_each(|it| _ = counter.line(it));

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::{Kind, Layout, Line};
 use crate::Map;
@@ -64,15 +64,18 @@ impl Layout<'_> {
 
     pub(super) fn relist(&mut self) {
         let line_at = |at: u32| self.line_index(self.token_at(at));
-        let mut moved =
-            Vec::from_iter(self.state.relisting.iter().map(|chars| line_at(chars.start)..line_at(chars.end)));
+        let mut moved = Vec::from_iter(
+            self.state.relisting.iter().map(|(chars, at_seams)| (line_at(chars.start)..line_at(chars.end), *at_seams)),
+        );
         // A new paragraph that copies a moved one is in that one's old list too.
-        let models = FxHashSet::from_iter(moved.iter().cloned().flatten().map(|line| self.lines[line].paragraph));
-        let is_copy = |&line: &usize| {
-            models.contains(&self.lines[line].paragraph)
-                && self.tokens[self.lines[line].tokens.end - 1].kind != Kind::Own
+        let models =
+            moved.iter().flat_map(|(lines, at_seams)| lines.clone().map(|it| (self.lines[it].paragraph, *at_seams)));
+        let models = FxHashMap::from_iter(models);
+        let copy = |(line, index): (&Line, usize)| {
+            let at_seams = *models.get(&line.paragraph)?;
+            (self.tokens[line.tokens.end - 1].kind != Kind::Own).then_some((index..index + 1, at_seams))
         };
-        moved.extend(Vec::from_iter((0..self.lines.len()).filter(is_copy).map(|line| line..line + 1)));
+        moved.extend(self.lines.iter().zip(0..).filter_map(copy));
         let mut lists = Lists { map: self.map, lines: self.lines.iter().map(|it| self.entry(it)).collect() };
         lists.relist(moved);
         for (line, Entry { look, .. }) in self.lines.iter_mut().zip(lists.lines) {
@@ -82,18 +85,19 @@ impl Layout<'_> {
 }
 
 impl Lists<'_> {
-    pub fn relist(&mut self, mut moved: Vec<Range<usize>>) {
-        moved.sort_by_key(|lines| (lines.start, std::cmp::Reverse(lines.end)));
-        moved.dedup();
-        for (index, lines) in moved.iter().enumerate() {
+    /// With each is whether its move heeds a list that [takes up a count](Self::takes_up_a_count).
+    pub fn relist(&mut self, mut moved: Vec<(Range<usize>, bool)>) {
+        moved.sort_by_key(|(lines, at_seams)| (lines.start, std::cmp::Reverse(lines.end), !at_seams));
+        moved.dedup_by_key(|(lines, _)| lines.clone());
+        for (index, (lines, at_seams)) in moved.iter().enumerate() {
             let Some(first) = lines.clone().find(|&line| !self.lines[line].is_blank) else { continue };
             // What has come in right after it says nothing yet of the place.
             let mut next = lines.end;
-            for later in moved[index + 1..].iter().take(REACH) {
+            for (later, _) in moved[index + 1..].iter().take(REACH) {
                 next = if later.start <= next { next.max(later.end) } else { break };
             }
             if let Some(own) = self.lines[first].look.list
-                && let Some(new) = self.list_at(first, next)
+                && let Some(new) = self.list_at(first, next, *at_seams)
             {
                 self.join(lines.clone(), own, new);
             }
@@ -128,7 +132,7 @@ impl Lists<'_> {
     }
 
     /// The other list that a moved line has come into. `next` is the first line after all that came with it.
-    fn list_at(&self, line: usize, next: usize) -> Option<Listed> {
+    fn list_at(&self, line: usize, next: usize, at_seams: bool) -> Option<Listed> {
         let is_near = |&other: &usize| self.lines[other].part == self.lines[line].part;
         let mut above =
             (0..line).rev().take(REACH).take_while(is_near).filter(|&it| !self.lines[it].is_blank).peekable();
@@ -136,6 +140,7 @@ impl Lists<'_> {
         match [above.peek().copied(), below].map(|other| self.kin(line, other?)) {
             [Some(Kin::OwnList), _] | [_, Some(Kin::OwnList)] => return None,
             [None, Some(Kin::Alike(new) | Kin::Peer(new))] => return Some(new),
+            [_, Some(Kin::Alike(new))] if at_seams && self.takes_up_a_count(line, new) => return Some(new),
             _ => {}
         }
         // The items of a clause come between it and the next, and may be a list of their own.
@@ -152,6 +157,13 @@ impl Lists<'_> {
             }
         }
         outermost
+    }
+
+    /// Whether a list begins below a line, and not with 1. It then goes on from the list above, whose next number it has already.
+    fn takes_up_a_count(&self, line: usize, (list, level): Listed) -> bool {
+        let usual = self.map.level(list, level.into()).map(|it| it.start);
+        self.map.lists[list as usize].restarts[usize::from(level)].or(usual) > Some(1)
+            && self.lines[..line].iter().rev().take(REACH).all(|it| it.look.list != Some((list, level)))
     }
 
     /// Its sub-clauses follow it, where the other list has a level for them. Each is indented as the nearest there.

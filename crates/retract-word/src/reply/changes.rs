@@ -140,7 +140,8 @@ impl Comparer<'_> {
         result.moved = base.moved.iter().map(|it| follow(it.start)..follow(it.end)).chain(moved).collect();
         // A line that they add behind a moved one is no part of that, and one that they add before it is not its first.
         let start = |at: u32| kept.get(kept.partition_point(|it| it.0 < at)).map_or(result.chars(), |it| it.1);
-        result.relisting = base.relisting.iter().map(|it| start(it.start)..follow(it.end)).collect();
+        result.relisting =
+            base.relisting.iter().map(|(it, at_seams)| (start(it.start)..follow(it.end), *at_seams)).collect();
         for (landed, place) in landed.iter_mut().zip(&self.places) {
             *landed = landed.or_else(|| offsets[(*place)?.ok()?]);
         }

@@ -210,7 +210,7 @@ fn a_moved_clause_stays_in_its_new_list_when_its_neighbours_there_are_deleted() 
     let numbered = |draft: &Draft| {
         let (mut state, at) = (draft.state(), draft.find("Fees.\n"));
         state.moved.push(at.start as u32..at.end as u32);
-        state.relisting = state.moved.clone();
+        state.relisting = state.moved.iter().map(|chars| (chars.clone(), true)).collect();
         Layout::new(&draft.opened.map, &state).view(View::Numbered, 0..u32::MAX)
     };
     assert_eq!(numbered(&moved), "1. Scope.\nSCHEDULE 1\n1. Fees.\n2. Help.\nSigned.\n");

@@ -40,15 +40,18 @@ fn a_moved_clause_keeps_its_count_until_every_server_can_read_another() {
 }
 
 #[test]
-#[should_panic = "a number is doubled or skipped"]
 fn a_clause_that_moves_between_two_parts_of_one_count_doubles_no_number() {
     let body = [item(1, 0, "Scope."), item(2, 0, "Fees."), item(2, 0, "Term."), p("SCHEDULE 1"), item(3, 0, "Help.")];
-    let cluster = Cluster::start(3);
-    for side in [json!({"before": {"clause": "Fees"}}), json!({"after": {"clause": "Scope"}})] {
+    let [before, after] = [json!({"before": {"clause": "Fees"}}), json!({"after": {"clause": "Scope"}})];
+    // At the second level a move is read as release f89a2b2c reads it.
+    for (level, side, [fees, term]) in
+        [(Level::THIRD, before.clone(), [3, 4]), (Level::THIRD, after, [3, 4]), (Level::SECOND, before, [2, 3])]
+    {
+        let cluster = Cluster::at_level(3, level);
         let ((ada, _), mut edit) = (Desk::open(&cluster, &two_lists(&body, 2), None), side);
         edit["move"] = json!({"clause": "Help"});
         ada.edit(edit);
-        let wanted = "1. Scope.\n2. Help.\n3. Fees.\n4. Term.\nSCHEDULE 1\n";
+        let wanted = format!("1. Scope.\n2. Help.\n{fees}. Fees.\n{term}. Term.\nSCHEDULE 1\n");
         assert_eq!(ada.numbered(), wanted, "a number is doubled or skipped");
         assert_eq!(Desk::open(&cluster, &ada.export(json!({})), None).0.numbered(), ada.numbered());
     }
