@@ -55,6 +55,7 @@ impl History {
 
     pub fn index(&mut self, op: Op, effect: Effect) {
         self.weigh(op, effect);
+        self.bind(op, effect);
         if let Effect::Level { target, .. } | Effect::Target(_, target) = effect {
             let (named, uses) = (&self.targets[target as usize], self.uses(target));
             if named.own && uses.levels.is_empty() && uses.links.is_empty() {

@@ -8,7 +8,6 @@ const LEAST: u32 = if cfg!(test) { 4 } else { 256 };
 
 impl History {
     pub(super) fn weigh(&mut self, op: Op, effect: Effect) {
-        self.bind(op, effect);
         let turned = match effect {
             Effect::Level { target, .. } | Effect::Target(Link::Withdraw, target) => {
                 let all = self.target_ops(&self.targets[target as usize]);
