@@ -116,6 +116,18 @@ Those were counted with no run ever watched, and not for the first design. Stepp
 ### Faults
 
 `count --aged` on the Bonterms and Series Seed contracts, from seed 83,000,000, has a fault in 17 of 100 stories, and had in 22. We mended by those seeds.
+From seed 84,500,000, which we had not looked at:
+
+| Stories with a fault, and those that break the four rules | Before | After |
+| --- | --: | --: |
+| 300 with every ingredient | 23, 2 | 21, 2 |
+| 150 plain | 1, 0 | 1, 0 |
+| 80 aged | 14, 0 | 9, 0 |
+
+No seed has a new fault, and the aim of half is missed. Most dense and plain stories revert fewer than nine runs, so only the aged ones say much about this design.
+
+`redrafted` from that seed is about as it was. Of 500 stories none differs in a text after 2 drafts and one after 20, and one of 40 does after 200. No report differs.
+An old undo differs from that of a lone draft in 1, 5 and 1 of those, and did in 1, 4 and 1.
 
 ### What failed
 
