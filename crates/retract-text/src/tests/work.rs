@@ -91,11 +91,16 @@ fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
 
 #[test]
 fn the_recent_changes_of_many_writers_are_named_without_hashing_them_again() {
-    let mut document = created("Fees.");
+    let mut document = created(&"\n".repeat(8));
     let runs = Vec::from_iter((0..8).map(|_| document.start("lawyer")));
-    let ids = Vec::from_iter((0..64).map(|key| document.splice(runs[key % 8], 0, 0, "x").id));
+    // Each types two keys at a time in a line of their own, so that no later block names the first.
+    let type_on = |key: usize| {
+        let at = document.text().match_indices('\n').nth(key / 2 % 8).unwrap().0;
+        document.splice(runs[key / 2 % 8], at, 0, "x").id
+    };
+    let ids = Vec::from_iter((0..96).map(type_on));
     let copy = document.clone();
-    for id in &ids[40..] {
+    for id in &ids[76..] {
         let lv = document.history.find_change(id).unwrap().1;
         let count = steps(|| assert_eq!(copy.history.hash(lv), id.hash));
         assert!(count < 4, "{count} steps");
