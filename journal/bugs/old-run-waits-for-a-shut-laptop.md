@@ -3,10 +3,10 @@
 - **Found by** the tester of the operator's tools.
 - **How it showed.** A run from before the upgrade got `unavailable` from every server, and never `run_closed`, while its author's laptop was shut or a server was dead.
 - **Cause.** A writer who hears `run_closed` makes the edit again in a new run. So the peer first wanted an answer from everyone who might have taken it, and counted all holders and all the author's laptops.
-- **Fix.** Of those out of reach, it counts only peers that last ran another release. A laptop counts only if the run began or was last written there, or if it is awaited after a restart. A laptop that has reached no server since its start closes its own old runs.
-- **Test.** `operate_upgrade_stops_typing_in_an_old_run.py`. `it_shows_once_also_when_the_old_copy_turns_up_after_the_new` still holds.
-- **Cost.** Keys can show twice if an editor moved from a server to an offline laptop of the old release and back in one run, and that laptop stays away. So can those of a server that dies within moments of its upgrade, before it has passed them on. Releases before this one kept no record that could rule either out.
-- **Still open.** A dead server that was never upgraded holds such runs up until it is drained.
+- **Tried, in b9166e7c.** Of those out of reach, it counts only peers that last ran another release. A laptop counts only if the run began or was last written there, or if it is awaited after a restart. A laptop that has reached no server since its start closes its own old runs.
+- **Test.** `operate_upgrade_stops_typing_in_an_old_run.py`, which is expected to fail.
+- **Why that was undone.** The tester of the fix got `Do not not Pay`: a laptop that was upgraded offline called closed an edit that servers had saved. Keys could also show twice if an editor moved from a server to an offline laptop of the old release and back in one run, and that laptop stays away. So can those of a server that dies within moments of its upgrade, before it has passed them on. Releases before this one kept no record that could rule either out.
+- **Next.** Not waiting for a peer that has been linked since its upgrade is nearly safe by itself. Wrong text is worse than a refusal, so all of it went.
 
 ## The way back strands laptops
 

@@ -3,6 +3,8 @@
 Someone edits the original between the tries. With `--control` nobody does.
 """
 
+# open: copy-across-a-cut
+
 import sys
 
 from _cluster import ADA, cluster, cut, edit, heal, settle, text

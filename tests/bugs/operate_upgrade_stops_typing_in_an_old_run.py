@@ -3,6 +3,7 @@
 So it does while a server is dead, although that had been upgraded too. It should get `run_closed`, and go on in another run.
 """
 
+# open: old-run-waits
 # needs: last, time
 
 import signal
@@ -24,7 +25,9 @@ terminate(L)
 # A laptop that leaves just before a server restarts is awaited, and rightly so.
 time.sleep(10)
 run = ok(P[0], ADA, doc + "/runs", {"label": "Drafting"})["run"]
-typed = ok(P[0], ADA, doc + "/edits", {"run": run, "base": base, "edits": [{"at": 0, "delete": 0, "insert": "Please "}]})
+typed = ok(
+    P[0], ADA, doc + "/edits", {"run": run, "base": base, "edits": [{"at": 0, "delete": 0, "insert": "Please "}]}
+)
 for peer in P:
     safe(peer, 3)
     terminate(peer)

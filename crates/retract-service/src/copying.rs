@@ -7,7 +7,7 @@ use retract_text::{Document, Key};
 
 use crate::access_log::Visit;
 use crate::docs::Created;
-use crate::extract::{Caller, to_json, wait_ms};
+use crate::extract::{Caller, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::{Api, files, firm, views, word};
@@ -17,8 +17,6 @@ pub struct Original {
     pub is_plain: bool,
     /// Those of the copy.
     pub matters: Vec<MatterId>,
-    /// What the request said before it was filled in, which is the same in every try.
-    pub asked: Vec<u8>,
 }
 
 /// Fills in what a request with `copy` takes from its original.
@@ -35,7 +33,6 @@ pub async fn take(
     {
         return Err(Failure::bad("`copy` takes no `text`, `file`, `docx` or `from`"));
     }
-    let asked = to_json(&(doc, &request.title, &request.matter, &request.authors));
     let handle = Handle::open(api.clone(), caller.clone(), doc, &Read::default()).await?;
     // Another holder may have saved a narrower list, or a filing.
     handle.request(Need::CaughtUp { doc }, wait_ms(request.wait_ms)).await?;
@@ -54,7 +51,7 @@ pub async fn take(
     if request.title.is_empty() {
         request.title = title;
     }
-    Ok(Original { is_plain, matters, asked })
+    Ok(Original { is_plain, matters })
 }
 
 async fn inherit_access(handle: &Handle, request: &mut CreateDoc) -> Result<Vec<MatterId>> {

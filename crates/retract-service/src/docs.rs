@@ -84,8 +84,7 @@ async fn make(
     mut request: CreateDoc,
     copy: Option<(Original, Option<Key>)>,
 ) -> Result<Created> {
-    let (mut original, copys_key) = copy.unzip();
-    let copied = original.as_mut().map(|it| std::mem::take(&mut it.asked));
+    let (original, copys_key) = copy.unzip();
     let matter = firm::filing::for_new(api, caller, request.matter.as_deref()).await?;
     let mut is_plain = original.as_ref().is_some_and(|it| it.is_plain);
     let (mut word, mut held) = (None, api.pace.account(caller).hold_nothing());
@@ -132,10 +131,7 @@ async fn make(
     let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
     let mut writer = caller.writer();
     let mut doc = match key_id {
-        Some(key_id) => {
-            let doc = key_id.with_content(&content, writer.kind);
-            copied.map_or(doc, |asked| doc.for_request(&asked))
-        }
+        Some(key_id) => key_id.with_content(&content, writer.kind),
         None => api.core.with(|node, _| node.new_own_doc_id()),
     };
     let wait = wait_ms(request.wait_ms);

@@ -73,32 +73,11 @@ impl Node {
             entry.servers().contains(peer) || self.links.open.contains_key(peer) || self.is_at_home_on(doc, run, *peer)
         };
         let mut silent: Vec<PeerId> = entry.others.iter().copied().filter(counts).collect();
-        let is_old = entry.in_memory().document.has_other_rules(run);
-        silent.retain(|&peer| match self.consult(doc, peer, request.asked) {
-            Consulted::Answered(_) => false,
-            Consulted::Waiting => true,
-            Consulted::Unreachable => !is_old || self.may_have_added_to_old(doc, run, peer),
-        });
+        silent.retain(|&peer| !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_)));
         if silent.is_empty() {
             return READY;
         }
         self.missing(request, || format!("{} has not answered", self.name_peers(&silent)))
-    }
-
-    /// Whether a peer that is out of reach can have taken an edit that is now sent here, in a run of other rules.
-    fn may_have_added_to_old(&self, doc: DocId, run: RunId, peer: PeerId) -> bool {
-        // It has been linked since it last could, and takes no such edit any more than this peer does.
-        let Some(member) = self.member(peer).filter(|it| it.release.number != self.release().number) else {
-            return false;
-        };
-        let began_on = self.docs[&doc].in_memory().document.signature(run).and_then(|it| it.origin.parse().ok());
-        if member.is_laptop() {
-            // Otherwise its owner has been typing on a server, and the laptop may have been shut for weeks.
-            began_on == Some(peer) || self.writer_of(doc, run) == Some(peer) || self.is_awaited(peer)
-        } else {
-            // A laptop that was upgraded offline has had its writer to itself.
-            !(self.own_entry().is_laptop() && began_on == Some(self.me) && !self.has_linked_to_a_server())
-        }
     }
 
     /// Whether a run is that of a laptop's owner, or began there. Anyone else writes on it as a guest.
@@ -137,7 +116,7 @@ impl Node {
     /// Ends once this peer holds the run's end, or all that its writer had when the request came.
     fn step_run_end(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
         // That includes a run already taken back: doing so again changes nothing, whatever is still to come.
-        let closed = self.docs[&doc].in_memory().document.check_open(run).is_err();
+        let closed = !self.docs[&doc].in_memory().document.may_go_on(run);
         let writer = self.writer_of(doc, run);
         if closed || writer == Some(self.me) {
             return READY;

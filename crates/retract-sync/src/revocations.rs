@@ -366,11 +366,6 @@ impl Node {
         }
     }
 
-    /// Since this peer last started or woke.
-    pub(crate) fn has_linked_to_a_server(&self) -> bool {
-        !self.gossip.revocations.linked_ms.is_empty()
-    }
-
     /// For a new link.
     pub(crate) fn begin_briefing_with(&mut self, peer: PeerId) {
         if self.links.is_server(peer) {

@@ -184,6 +184,12 @@ impl Document {
         self.takes_edits(self.find_edit_run(run)?)
     }
 
+    /// Whether edits that are still to come could change the text. They can if only a restore has stopped the run.
+    pub fn may_go_on(&self, run: RunId) -> bool {
+        let is_unended = |run| !self.is_reverted(run) && self.history.run(run).closed_ms.is_none();
+        self.find_edit_run(run).is_ok_and(|run| is_unended(run) || self.takes_edits(run).is_ok())
+    }
+
     /// Has a run take edits as a replica without its close would, until this is called with `None`.
     pub fn overlook_close(&mut self, run: Option<RunId>) {
         self.history.overlooked_close = run;

@@ -111,9 +111,7 @@ pub(crate) async fn serve(
 pub(super) async fn answer(api: &Api, caller: &Caller, Question { scope, subject }: Question) -> Result<Answer> {
     let shows = |node: &Node, doc: DocId| {
         let filing = node.summary(doc).map(|it| &it.filing);
-        filing.is_some_and(|it| !it.is_trashed && it.is_in(scope.matter))
-            && caller.may_read(node, doc)
-            && !node.is_spare_try(doc)
+        filing.is_some_and(|it| !it.is_trashed && it.is_in(scope.matter)) && caller.may_read(node, doc)
     };
     let mut answer = Answer { is_partial: api.core.peek(Node::has_any_loss), ..Answer::default() };
     let copies = |places: Vec<Place>| {

@@ -1,14 +1,13 @@
 //! Copies of documents behind walls, and retries that meet a changed original or the trash.
 
-use retract_api::{Code, Doc, DocCreated, DocList};
+use retract_api::{Code, Doc, DocCreated};
 use serde_json::{Value, json};
 
 use super::leaving::{heal, part};
 use super::revoking::{post_in, write_on};
 use super::walls::{Case, new_matter, usual};
-use super::{TERMS, pass, play, play_on, terms};
-use crate::calls::{Client, Request, name};
-use crate::tasks::Sim;
+use super::{TERMS, pass, play, play_on};
+use crate::calls::{Request, name};
 
 fn copy(case: &Case, mut request: Value) -> Request {
     request["copy"] = case.doc.to_string().into();
@@ -77,49 +76,5 @@ fn a_retry_gets_its_first_receipt_after_an_edit_and_from_the_trash() {
                 }
             }
         }
-    });
-}
-
-/// Tries one copy on both sides of a cut, and edits the original between the tries. Gives the IDs in the receipts.
-async fn copy_across_a_cut(sim: &Sim, ada: &Client, peers: [usize; 2]) -> Vec<String> {
-    let (doc, mut ids) = (terms(ada).await.0, Vec::new());
-    part(sim, &[2]).await;
-    write_on(0, ada, doc, "30", "45").await;
-    let request =
-        Request::post("/v1/docs", json!({"copy": doc.to_string(), "title": "Copy", "key": "k", "wait_ms": 300}));
-    for peer in peers {
-        ids.push(ada.require::<DocCreated>(peer, &request).await.unwrap().id);
-    }
-    heal(sim, &[2]).await;
-    ids
-}
-
-async fn listed_copies(ada: &Client) -> Vec<String> {
-    let list: DocList = ada.require(1, &Request::get("/v1/docs?q=Copy")).await.unwrap();
-    list.docs.into_iter().map(|doc| doc.id).collect()
-}
-
-#[test]
-fn tries_of_a_copy_on_two_sides_of_a_cut_are_listed_as_the_later_or_as_the_one_that_is_used() {
-    for peers in [[2, 0], [0, 2]] {
-        play(async move |sim, ada| {
-            let ids = copy_across_a_cut(sim, ada, peers).await;
-            assert_eq!(listed_copies(ada).await, ids[1..]);
-            write_on(0, ada, name(&ids[0]), "Pay", "Settle").await;
-            pass(sim, 2).await;
-            assert_eq!(listed_copies(ada).await, ids[..1]);
-            write_on(0, ada, name(&ids[1]), "Pay", "Remit").await;
-            pass(sim, 2).await;
-            assert_eq!(listed_copies(ada).await.len(), 2, "someone's work is hidden");
-        });
-    }
-}
-
-#[test]
-#[should_panic = "open: two IDs"]
-fn tries_of_a_copy_on_two_sides_of_a_cut_have_one_id() {
-    play(async |sim, ada| {
-        let ids = copy_across_a_cut(sim, ada, [2, 0]).await;
-        assert!(ids[0] == ids[1], "open: two IDs");
     });
 }

@@ -44,8 +44,7 @@ impl Node {
     }
 
     pub(super) fn withholds(&self, filter: &Filter, doc: DocId) -> bool {
-        let is_for_a_list = filter.only.is_none() && filter.id_prefix.is_empty() && filter.author.is_none();
-        (filter.reader.is_some() && self.may_lack_a_backup(doc)) || (is_for_a_list && self.is_spare_try(doc))
+        filter.reader.is_some() && self.may_lack_a_backup(doc)
     }
 
     pub(super) fn begin_search(&mut self, wanted: Wanted, restarted_ms: Option<u64>) -> Search {

@@ -44,7 +44,8 @@ pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditR
 /// After a person's revert, a call with a task does only what that person has not refused, unless it insists.
 async fn is_next_round(doc: &Doc, request: &api::EditRequest, earlier: &api::EditReply) -> Result<bool> {
     let is_refused = earlier.reverted_by.iter().any(|by| by.kind != api::AuthorKind::Agent);
-    if is_refused && request.task.is_some() && !request.again {
+    // A call that changed nothing left no run, and cannot be made twice.
+    if earlier.run.is_empty() || is_refused && request.task.is_some() && !request.again {
         return Ok(true);
     }
     let now_ms = jiff::Timestamp::now().as_millisecond() as u64;
