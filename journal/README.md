@@ -12,7 +12,7 @@ that has been overtaken says so at its top.
 | **Text and reverts** | | |
 | A revert raises a number on a run, and copies no text. | [undo-design](undo-design.md), [steps-as-targets](steps-as-targets.md), [restore-is-a-revert](restore-is-a-revert.md) | Current |
 | Each edit writes what must survive any revert of another run. | [claims](claims.md), [claims-second-round](claims-second-round.md), [rows-and-spaces](rows-and-spaces.md), [passing-claims](passing-claims.md), [rows-read-as-typed](rows-read-as-typed.md) | Current. It replaced the five edit rules of undo-design. |
-| Edits watch only the latest reverted runs, and an older revert's undo writes the holds. | [old-drafts](old-drafts.md) | Current |
+| Among many reverted runs an edit watches none, and whatever brings one back writes the holds. | [old-drafts](old-drafts.md) | Current |
 | A race is judged once, where its two sides meet. | [judging-once](judging-once.md) | Current |
 | An undo lifts only what its step holds, by a model without levels. | [model-of-steps](model-of-steps.md) | Current |
 | Merge whole words in place of characters. | [words-as-the-unit](words-as-the-unit.md), [model-of-reverts](model-of-reverts.md), [word-engine](word-engine.md), [switch-put-off](switch-put-off.md) | **Replaced.** It never ran on a peer. |
@@ -39,6 +39,9 @@ that has been overtaken says so at its top.
 | A peer has one event loop, and works in ticks when it is busy. | [peer-loop](peer-loop.md), [ticks](ticks.md), [batching](batching.md), [cost-of-an-edit](cost-of-an-edit.md), [loads-and-frames](loads-and-frames.md), [one-fsync](one-fsync.md) | Current. Ticks replaced a pace for each link. |
 | An edit reads by stretches, and a late key steps back once. Rules that read less had more faults. | [cheaper-edits](cheaper-edits.md) | Current |
 | A revert is planned once, and its report can come later. Busy cores are what makes it slow. | [quick-reverts](quick-reverts.md), [kept-findings](kept-findings.md), [reverts-first](reverts-first.md), [where-the-time-goes](where-the-time-goes.md) | Current |
+| Being late costs no more than being on time, and busy peers keep their clients. | [long-tail](long-tail.md) | Current |
+| A preview serves its revert while others type. | [reverts-in-a-busy-document](reverts-in-a-busy-document.md) | Current |
+| Tuning gives a tenth, and halving an edit's cost needs other rules. | [a-tenth-off-the-engine](a-tenth-off-the-engine.md), [huge-pages](huge-pages.md), [handshakes-and-frames](handshakes-and-frames.md) | Current |
 | Under overload, serve by rank and refuse with a time. | [overload](overload.md), [share-of-the-workers](share-of-the-workers.md), [work-limits](work-limits.md) | Current |
 | A question to all servers has an owner, a deadline and a budget. | [floods-of-questions](floods-of-questions.md) | Current |
 | The browser has no engine, and is told exactly where its keys went. | [live-protocol](live-protocol.md), [editor-sync](editor-sync.md), [exact-patches](exact-patches.md), [editor-marks](editor-marks.md), [receipts](receipts.md) | Current. Exact patches replaced guessing. |

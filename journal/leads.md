@@ -3,9 +3,12 @@
 What is known of causes and next steps, beyond [the known issues](../docs/known-issues.md). Most of it is a guess that nobody has tested.
 
 **What the latest fixes left.**
-- The two doubled wordings after an old undo come first: [old drafts](old-drafts.md) has the next step. Aged seed 83000099 is new and untraced.
+- Documents with over eight reverted runs have the faults of watching none: [old drafts](old-drafts.md#what-to-try-next) has the next step. Aged seed 83000099 is untraced.
+- A fuzz of rejected Markdown redlines ends wrong in 13 of about 250 stories. The four that were read had a move. A second reply with `base: sent` that accepts what the first rejected changes nothing, and says nothing.
+- Simulator seed 320 once failed with "report lists U+40001 as None", on a build that was never merged. It is untraced.
+- Each of TypeScript's calls makes its own health calls, so 128 writes side by side add to a slow peer's load. The clients keep one distance for all peers.
+- A comment follows a short paste only if that names its cut, in the same run and within 200 operations.
 - Not analysed: a restore's undo may bring back a run although a revert stands. Write; Bob reverts; Ann undoes; Cy reverts; Ann restores the first version; Ann is taken back; Cy undoes Ann's undo; Cy is taken back; the restore is undone.
-- A repeated `restore` can warn only if the folder remembers which documents it has as of a move. Comparing with the moved copy warns falsely of current ones.
 - A move between lanes writes a document twice, and `store_cores` leaves the search index out of the room that it asks for. 87 MiB grew by 179.
 - Seen once each on a crowded machine, and not traced: a browser test's peer exited with 1 at its start (the tools now keep its log), "clients3-14" pasted a copy, and two end-to-end tests saw a revoked token honoured.
 - The simulator's floods on 66 and 200 servers run only with `--ignored`. They compare idle bytes for each link, since the total stayed 2.3 times as high. Nobody else has checked that change, and 200 was not run after it.
@@ -18,21 +21,20 @@ What is known of causes and next steps, beyond [the known issues](../docs/known-
 - A later edit judges an old hold again over newer words (plain 71001922). The split-off part of a hold is never released (71000065). `stood` in `sparing.rs` takes a writer's mid-row page as a witness (71000373).
 - `check_words` in `movers.rs` should count distinct runs. It now also excuses one run that edits two neighbouring words.
 
-**A revert's speed.** [Kept findings](kept-findings.md) ends with what stands in the way. Code in `review/` that reads beyond the edits' lines must call `Past::note_reading`.
-`repairs/newcomers.rs` would make a revert in recorded typing six times quicker if releases and decisions were indexed by time. The queue's page and a restore still wait for the whole reply.
-`History::id` is 18% of previews and reports, and could be kept.
+**A revert's speed.** [The busy document](reverts-in-a-busy-document.md) ends with what stands in the way. Code in `review/` that reads beyond the edits' lines, and a repair that reads beyond the words at a seam, must call `Past::note_reading`.
+The queue's page and a restore still wait for the whole reply.
 
-**An edit's cost.** See [cheaper edits](cheaper-edits.md). A third of the load's keys claim and release for each word typed before another's word. zstd's level 6 is two thirds of the work on snapshots, and level 3 would take 6% more bytes.
+**An edit's cost.** See [cheaper edits](cheaper-edits.md). A third of the load's keys claim and release for each word typed before another's word. Halving it needs rules that [judge fewer keys](a-tenth-off-the-engine.md).
+Not tried: one commit thread and flush for all lanes, since commits take 7 to 10%.
 `retract-bench` crashes under callgrind, in rustix's probe of the vDSO.
 
-**The peak.** [The last runs](where-the-time-goes.md#one-machine-again) list what stands in the way. A late typist's request is drafted on a full copy, and should use the spare.
+**The peak.** [The last runs](where-the-time-goes.md#after-it) and [the long tail](long-tail.md#what-stands-in-the-way) list what stands in the way. `DOCUMENT_COPIES` is older than shared copies, and makes jobs on a large document run one at a time.
 A few keys got `run_closed` on one-core peers that had time to spare, and nobody traced it. Test lent hosts with threads that sleep and spin before making documents.
 One more round trip in the peers' handshake would let a revoked token in over a 2 s link.
 
 **Lanes and packs.**
 - After importing 100,000 documents a debug build still used a fifth of a core, probably for the search index. `compare/many-documents` has not run on a release build.
 - `Cleaner::plan` walks all documents on the commit thread for each segment. Moves between lanes have no pace of their own.
-- An emptied and a stale holder answer once the third is marked down. Waiting longer kept seeds 11, 191 and 197 from ever being Safe.
 - To find bugs cheaply, point `RETRACT` at a wrapper that adds `--cores 3`, and run the bug scripts. Those that read a folder's top fail by design.
 
 **Failures.** See [sick machines](sick-machines.md) and the end of [overload](overload.md).
