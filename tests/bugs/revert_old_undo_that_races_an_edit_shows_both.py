@@ -1,5 +1,7 @@
 """The undo of an old revert races an edit of the same words, and both wordings show."""
 
+# open: old-undo
+
 from _old_draft import first_line, lee, old_draft, peer, undo
 from _peers import ok, verdict
 

@@ -1,5 +1,7 @@
 """An old draft and a later edit of the same words are both reverted. Undoing both, the draft's first, shows both wordings."""
 
+# open: old-undo
+
 from _old_draft import first_line, lee, old_draft, revert, undo, write
 from _peers import verdict
 

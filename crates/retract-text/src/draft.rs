@@ -7,7 +7,7 @@ use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
-use crate::rules::{Drafts, pin_gaps, plain_keystroke};
+use crate::rules::{Watched, pin_gaps, plain_keystroke};
 use crate::{Change, Hash, Key, Splice};
 
 const SEARCH_BUDGET: u32 = 2_000_000;
@@ -47,8 +47,7 @@ pub(crate) struct Draft<'a> {
     pub models: Vec<(Slots, Slot)>,
     /// The offset of the request's only splice, and how much that deletes, if it is known to need the rules.
     pub not_plain: Option<(usize, usize)>,
-    /// What the rules see of the work that stands taken back.
-    pub drafts: Drafts,
+    pub watched: Watched,
     /// If there are notes, the number of the first operation of each step so far.
     step_starts: Vec<u32>,
 }
@@ -56,7 +55,6 @@ pub(crate) struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// `checkout` shows the parents.
     pub fn new(history: &'a mut History, checkout: &'a mut Checkout, footing: &'a Footing, watch: Watch<'a>) -> Self {
-        let drafts = Drafts::at(checkout.view(history));
         Self {
             history,
             checkout,
@@ -74,7 +72,7 @@ impl<'a> Draft<'a> {
             turned_past: None,
             models: Vec::new(),
             not_plain: None,
-            drafts,
+            watched: Watched::default(),
             step_starts: Vec::new(),
         }
     }

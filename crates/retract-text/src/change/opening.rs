@@ -98,11 +98,6 @@ impl Opening {
         self.rules >= 5
     }
 
-    /// Whether its edits write no holds against work that stands taken back.
-    pub fn passes_over_drafts(&self) -> bool {
-        self.rules >= 7
-    }
-
     pub fn write(&self, out: &mut impl Sink) {
         let Signature { author, kind, label, origin, time_ms, nonce, automatic, token } = &self.signature;
         let role = match self.role {

@@ -40,8 +40,6 @@ pub(super) struct Digests {
     left_out: BTreeMap<(Op, MarkKind), MarkList>,
     /// By chain, the operation from which on none has ever been left out. Steps mostly pass only those.
     whole_from: FxHashMap<ChainIx, u32>,
-    /// One has left out a deletion that an undo could bring back.
-    lack_drafts: bool,
 }
 
 impl Digests {
@@ -72,15 +70,8 @@ impl Marks {
         self.digests.get(list).map_or(list, |entry| entry.whole)
     }
 
-    /// A list whose [live](Self::live) marks include all deletions that stand taken back.
-    #[inline(always)]
-    pub fn with_drafts(&self, list: MarkList) -> MarkList {
-        if self.digests.lack_drafts { self.whole(list) } else { list }
-    }
-
-    /// Newest first, each mark that acts or is absent, and each deletion that is neither withdrawn nor of a run that
-    /// stands taken back whole. Which of the others come too
-    /// differs between replicas, so the caller must test the standing of each.
+    /// Newest first, each mark that acts or is absent, and each deletion that is not withdrawn. Which of the others
+    /// come too differs between replicas, so the caller must test the standing of each.
     #[inline(always)]
     pub fn live(&self, mut list: MarkList) -> impl Iterator<Item = Mark> + Clone {
         std::iter::from_fn(move || {
@@ -144,14 +135,6 @@ impl Checkout {
         }
     }
 
-    /// Whether digests leave a mark out: it is dead, or a deletion by a run that stands taken back whole.
-    fn is_sifted(&self, kind: MarkKind, op: Op) -> bool {
-        self.is_dead(kind, op)
-            || (self.standings[op.chain as usize].whole > 0
-                && self.standing(op) == Standing::Reverted
-                && kind == MarkKind::Delete)
-    }
-
     /// A new digest of the marks of some slots. What their old one left out stays out if it is older than `floor`.
     #[inline(never)]
     fn digest(&mut self, slots: Slots, list: MarkList, floor: MarkList) -> MarkList {
@@ -167,9 +150,8 @@ impl Checkout {
             let op = mark.op(slots.start);
             // An excuse shares the fate of the keep before it.
             if mark.kind != MarkKind::Excuse {
-                is_dead = whole < newest && (mark.step == 0 || slots.len() == 1) && self.is_sifted(mark.kind, op);
+                is_dead = whole < newest && (mark.step == 0 || slots.len() == 1) && self.is_dead(mark.kind, op);
                 if is_dead {
-                    self.marks.digests.lack_drafts |= !self.is_dead(mark.kind, op);
                     let oldest = self.marks.digests.left_out.entry((op, mark.kind)).or_insert(whole);
                     *oldest = whole.min(*oldest);
                     let from = self.marks.digests.whole_from.entry(op.chain).or_default();
@@ -210,7 +192,7 @@ impl Checkout {
             }
             let [from, to] = [start, end].map(|seq| (Op { chain, seq }, MarkKind::Delete));
             let left_out = self.marks.digests.left_out.range(from..to).map(|(&mark, _)| mark);
-            for (op, kind) in left_out.filter(|&(op, kind)| !self.is_sifted(kind, op)).collect::<Vec<_>>() {
+            for (op, kind) in left_out.filter(|&(op, kind)| !self.is_dead(kind, op)).collect::<Vec<_>>() {
                 floor = self.marks.digests.left_out.remove(&(op, kind)).map_or(floor, |oldest| oldest.min(floor));
                 history.chain(chain).each_effect(op.seq..op.seq + 1, |_, effect| {
                     if let Effect::Delete(marked) | Effect::Cover(marked) | Effect::Keep(marked) = effect {
@@ -229,7 +211,7 @@ impl Checkout {
                 let living = |marks: Vec<Mark>| {
                     let mut is_dead = false;
                     let lives = |&(kind, op): &(MarkKind, Op)| {
-                        is_dead = if kind == MarkKind::Excuse { is_dead } else { self.is_sifted(kind, op) };
+                        is_dead = if kind == MarkKind::Excuse { is_dead } else { self.is_dead(kind, op) };
                         !is_dead
                     };
                     marks.iter().rev().map(|mark| (mark.kind, mark.op(n))).filter(lives).collect::<Vec<_>>()

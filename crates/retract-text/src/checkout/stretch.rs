@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{Cursor, Form, Fragment, MarkKind, MarkList, Marks, Standing, View};
 use crate::Size;
 use crate::history::History;
-use crate::local::{Op, Ops, Slot, Slots, Span, count_step};
+use crate::local::{Op, Ops, Slot, Slots, Span};
 
 /// Some operations and the slots that they wrote, both in order.
 #[derive(Clone, Debug, Default)]
@@ -216,37 +216,6 @@ impl<'v> View<'v> {
             false => self.tree.in_leaf_beside(at, false).map(|(_, one)| (one, one.slots.end - 1))?,
         };
         (one.visible() && one.form() == Form::Text).then_some(Slot { chain: one.slots.chain, n })
-    }
-
-    /// Whether work that stands has deleted a stretch or keeps it.
-    pub(crate) fn is_in_use(&self, stretch: &Stretch) -> bool {
-        self.marks.live(stretch.marks).any(|it| {
-            matches!(it.kind, MarkKind::Keep | MarkKind::Delete)
-                && self.standing(it.op(stretch.slots.start)) == Standing::InEffect
-        })
-    }
-
-    /// The place past a hidden stretch, and past the unused text beyond it of runs that stand taken back whole.
-    pub(crate) fn past_drafts(&self, stretch: &Stretch, forward: bool) -> Point {
-        let (own, nobody) = (self.tree.get(stretch.at).slots, OpSet::EMPTY);
-        let edge = if forward { stretch.end() } else { stretch.start() };
-        if own.start < edge.n && edge.n < own.end {
-            return edge;
-        }
-        let is_draft = |at: Cursor| {
-            count_step();
-            let one = self.tree.get(at);
-            let from = |start| {
-                (start < one.slots.end).then(|| self.stretch_of((at, one), Slots { start, ..one.slots }, &nobody))
-            };
-            one.is_in_gap()
-                && self.standings[one.slots.chain as usize].whole > 0
-                && std::iter::successors(from(one.slots.start), |it| from(it.slots.end))
-                    .all(|it| it.writer != Standing::InEffect && !self.is_in_use(&it))
-        };
-        let at = self.tree.past_drafts(stretch.at, forward, &is_draft);
-        let last = self.tree.get(at).slots;
-        Point { at, n: if forward { last.end } else { last.start } }
     }
 
     /// The stretches from a point on, forwards or backwards.

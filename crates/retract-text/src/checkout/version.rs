@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Checkout, Standing, Unsettled, View, Watch};
+use super::{Checkout, Standing, Unsettled, Watch};
 use crate::history::{Cuts, History, Level, add_cut, cut_of};
 use crate::local::{Effect, Lv, Op, Operation, Ops, RunIx, Slot};
 
@@ -83,24 +83,6 @@ impl Checkout {
         targets.sort_unstable();
         targets.into_iter().for_each(|target| self.read_level(history, target, &mut unsettled));
         self.settle(history, unsettled, watch);
-    }
-
-    /// Reads the versions that some changes made, in turn, and then shows its own again.
-    pub fn visit<T>(
-        &mut self,
-        history: &History,
-        changes: impl Iterator<Item = (Lv, T)>,
-        mut read: impl FnMut(View, T),
-    ) {
-        let (own, supposed) =
-            (self.cuts.clone(), Vec::from_iter(self.supposed.iter().map(|(&it, &level)| (it, level))));
-        self.suppose_levels(history, &[], &mut Watch::Nothing);
-        for (change, about) in changes {
-            self.look_at(history, history.cuts(&[change]), &mut Watch::Nothing);
-            read(self.view(history), about);
-        }
-        self.look_at(history, own, &mut Watch::Nothing);
-        self.suppose_levels(history, &supposed, &mut Watch::Nothing);
     }
 
     /// The targets that one more step would make odd by writing some levels, and those that it would make even.

@@ -74,7 +74,7 @@ impl History {
                     self.runs[named.run as usize].targets.push(target);
                 }
                 if level % 2 == 1 && !named.own && self.run(named.run).opening.role.edits_text() {
-                    self.takings_back.push((op, target));
+                    self.takings_back.insert(self.taking_back(op, named.run));
                 }
                 self.uses_mut(target).levels.push((op, level));
             }

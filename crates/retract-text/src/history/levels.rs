@@ -6,10 +6,14 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::History;
+use crate::RunId;
 use crate::local::{Effect, Op, RunIx, Target, count_step};
 
 /// A target, and the level that a change gives it.
 pub(crate) type Level = (u32, u32);
+
+/// An operation that took edits back, and their run. Before those come its time, and the run's time and name.
+pub(super) type TakingBack = ((u32, u32, RunId), Op, RunIx);
 
 impl History {
     /// The target by which an operation's step is cancelled, if a change or a plan has named it. Edits have none.
@@ -41,9 +45,19 @@ impl History {
         self.levels_in(step, 0..1)
     }
 
-    /// The operations by which reviewers have taken edits back, each with the target. Their order differs between replicas.
-    pub fn taken_back(&self) -> &[(Op, u32)] {
-        &self.takings_back
+    /// The operations that have taken edits back, each with the edits' run, the latest first on every replica.
+    pub fn taken_back(&self) -> impl Iterator<Item = (Op, RunIx)> {
+        self.takings_back.iter().rev().map(|&(_, op, run)| (op, run))
+    }
+
+    /// Those that follow one of them, the oldest first.
+    pub fn taken_back_since(&self, op: Op, run: RunIx) -> impl Iterator<Item = (Op, RunIx)> {
+        let own = self.taking_back(op, run);
+        self.takings_back.range(own..).filter(move |it| it.0 != own.0).map(|&(_, op, run)| (op, run))
+    }
+
+    pub(super) fn taking_back(&self, op: Op, run: RunIx) -> TakingBack {
+        ((self.clock(op), self.clock(self.opening(run)), self.run(run).id), op, run)
     }
 
     pub fn levels_found(&self, step: RunIx) -> Vec<Level> {

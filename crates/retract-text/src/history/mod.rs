@@ -66,8 +66,7 @@ pub(crate) struct History {
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
-    /// The operations by which reviewers have taken edits back, each with the target.
-    takings_back: Vec<(Op, u32)>,
+    takings_back: BTreeSet<levels::TakingBack>,
     pub created: bool,
     /// How many characters all chains hold.
     pub chars: usize,

@@ -181,9 +181,9 @@ pub(super) fn claims(
                 }
                 let read = |sight| Site::new(sight, seed, touch, site_breaks(*state).saturating_add(spent));
                 let mut site = read(sight);
-                // Drafts must not be what puts it out of reach.
-                if site.reach == Reach::TooFar && matches!(sight.drafts, Drafts::All) {
-                    site = read(sight.with(Drafts::Of([touch.run; 2])));
+                // Watched drafts must not be what puts it out of reach.
+                if site.reach == Reach::TooFar && sight.may_have_drafts() {
+                    site = read(sight.with(Drafts::Of(touch.run)));
                 }
                 done.extend(site.touched().map(|slots| ((touch.run, slots.first()), slots.end)));
                 long = long.or((site.reach == Reach::Enough && touch.wrote).then_some(touch.run));

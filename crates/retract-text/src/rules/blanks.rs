@@ -149,7 +149,7 @@ impl<'a> Turn<'a> {
         let cause = |pair: &[Seen]| {
             let (mut turned, mut own) = (OpList::new(), None);
             for &Seen { slot, marks, .. } in pair {
-                let marking = sight.live(marks).filter(|mark| mark.kind != MarkKind::Excuse);
+                let marking = sight.view.marks().live(marks).filter(|mark| mark.kind != MarkKind::Excuse);
                 let marking = marking.map(|mark| (mark.kind, mark.op(slot.n)));
                 let marking = marking.filter(|&(kind, op)| !sight.view.is_dead(kind, op)).map(|(_, op)| op);
                 let ops: OpList = marking.chain([history.writer(slot)]).collect();

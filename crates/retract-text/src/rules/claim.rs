@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::drafts::Drafts;
 use super::open_cuts::OpenCuts;
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
@@ -11,7 +12,6 @@ use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, 
 pub(super) type OpList = SmallVec<[Op; 2]>;
 
 /// What one value, replacement or gap needs now, and this run's claims that have spoken for it so far.
-#[derive(Clone)]
 pub(super) struct Claim {
     kind: Aside,
     /// In document order, which every replica agrees on.
@@ -117,10 +117,8 @@ impl Claim {
                 Aside::Replacement => self.judges.is_some_and(|it| sight.run_of(it.chain) == sight.run_of(op.chain)),
                 kind => kind != Aside::Supplied,
             };
-            let is_left_to_undo =
-                || self.kind != Aside::Replacement && !sight.is_own(op.chain) && sight.is_of_draft(kind, op);
             let is_others = is_others && (is_judged || view.acts(kind, op));
-            is_others && standing != Standing::Absent && (shows || !view.acts(kind, op)) && !is_left_to_undo()
+            is_others && standing != Standing::Absent && (shows || !view.acts(kind, op))
         };
         // A cover that an undo would bring back is among the dead marks, which can be many.
         let mut excused: OpList = match view.standing_targets().next() {
@@ -162,12 +160,7 @@ impl Claim {
 
     /// Shares the covers of an earlier claim, if it has any. Not if they rest on a third run, which an heir would outlast.
     pub fn inherit(&mut self, sight: Sight, op: Op) {
-        let (effects, served) = (sight.view.history.effects(op), sight.view.history.served_by(op));
-        // One that a step has written also rests on the draft that it is against.
-        let judged =
-            |it: &Effect| if let Effect::Op(Link::Judges, it) = *it { Some(sight.run_of(it.chain)) } else { None };
-        let draft = served.and_then(|_| effects.iter().find_map(judged));
-        let runs = [sight.run, served.unwrap_or(sight.run_of(op.chain)), draft.unwrap_or(sight.run)];
+        let (effects, runs) = (sight.view.history.effects(op), [sight.run, sight.run_of(op.chain)]);
         let needs_another =
             |it: &Effect| matches!(it, Effect::Op(Link::Needs, on) if !runs.contains(&sight.run_of(on.chain)));
         if effects.iter().any(|it| matches!(it, Effect::Cover(_) | Effect::Inherit(_)))
@@ -186,7 +179,7 @@ impl Claim {
     }
 
     /// Takes out its keeps of restored text, as a claim for each run that wrote some, which needs that writing.
-    pub fn split_off_restored(&mut self, sight: Sight) -> Vec<Self> {
+    fn split_off_restored(&mut self, sight: Sight) -> Vec<Self> {
         let (mut splits, mut current) = (Vec::<(RunIx, Self)>::new(), None);
         for effect in if self.restored.is_empty() { Vec::new() } else { std::mem::take(&mut self.effects) } {
             match effect {
@@ -316,7 +309,7 @@ pub(super) fn in_agreed_order(sight: Sight, ops: &mut OpList) {
 
 impl Draft<'_> {
     pub(super) fn sight(&self) -> Sight<'_> {
-        Sight::of(self.view(), self.run()).with(self.drafts)
+        Sight::of(self.view(), self.run()).with(Drafts::Watched(&self.watched))
     }
 
     /// Writes an operation that is withdrawn for as long as an edit is in effect.

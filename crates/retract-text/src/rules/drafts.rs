@@ -1,86 +1,77 @@
 //! Work that stands taken back is a *draft*. Only an undo can show it, so it ends no paragraph, and has no say in where
 //! new text goes among the work that stands.
 //!
-//! While a document has had few drafts, each edit guards itself against their undo. After that, edits pass over drafts,
-//! which use up no bound and get no claim, and whoever brings one back writes the holds that they have left out
-//! (`returns.rs`). The place of new text and the extent of a move cannot be put right later, so those are always chosen
-//! with all drafts in view.
+//! An edit still guards itself against the undo of the latest few reverts, since that may be racing it. All other drafts
+//! are passed over, and use up no bound. The undo of one of those writes the holds that edits have left out (`earlier.rs`).
+
+use std::cell::OnceCell;
 
 use smallvec::SmallVec;
 
 use super::sight::{NOBODY, Sight, State};
-use crate::checkout::{Form, Mark, MarkKind, MarkList, Point, Standing, Stretch, View};
-use crate::history::History;
+use crate::checkout::{Form, MarkKind, Point, Standing, Stretch, View};
 use crate::local::{ChainIx, Op, Origins, RunIx, Slot};
 
-/// Edits guard themselves until more than so many runs have been taken back, or any runs more than so often. That costs
-/// far more than passing over them, and is right in some tangles where later holds are not (journal/old-drafts.md).
-const FEW_RUNS: usize = 8;
-const FEW_TAKINGS: usize = 64;
+/// So many of the runs that were last taken back are watched. With fewer, edits among drafts are cheaper, and more undos
+/// give another text if they race an edit (journal/old-drafts.md).
+const WATCHED: usize = 8;
+/// They are looked for among so many takings back, since one run can be taken back again and again.
+const MOST_PASSED: usize = 64;
 /// So far from each end of a gap, drafts have a say in where new text goes.
 const NEAR_BREAKS: u32 = 16;
 
 /// The drafts that a sight has in view.
 #[derive(Clone, Copy)]
-pub(crate) enum Drafts {
+pub(super) enum Drafts<'a> {
     None,
-    /// One draft, and perhaps another whose letters it keeps.
-    Of([RunIx; 2]),
+    Watched(&'a Watched),
+    Of(RunIx),
     All,
 }
 
-impl History {
-    /// Whether edits pass over drafts in the version that `has` some operations.
-    pub(crate) fn has_many_drafts(&self, has: impl Fn(Op) -> bool) -> bool {
-        let (all, mut runs) = (self.taken_back(), SmallVec::<[RunIx; FEW_RUNS + 1]>::new());
-        let is_one_too_many = |(count, &(_, target)): (usize, &(Op, u32))| {
-            let run = self.targets[target as usize].run;
-            runs.extend((!runs.contains(&run)).then_some(run));
-            runs.len() > FEW_RUNS || count == FEW_TAKINGS
+/// The runs that were last taken back in one version. They are looked up when a draft is first met.
+#[derive(Default)]
+pub(crate) struct Watched(OnceCell<SmallVec<[RunIx; WATCHED]>>);
+
+impl Watched {
+    pub(super) fn has(&self, view: View, run: RunIx) -> bool {
+        let latest = || {
+            let all = view.history.taken_back().filter(|&(revert, _)| view.standing(revert) != Standing::Absent);
+            let mut runs = SmallVec::new();
+            for (_, run) in all.take(MOST_PASSED) {
+                if runs.len() == WATCHED {
+                    break;
+                }
+                runs.extend((!runs.contains(&run)).then_some(run));
+            }
+            runs
         };
-        all.len() > FEW_RUNS && all.iter().filter(|it| has(it.0)).enumerate().any(is_one_too_many)
+        self.0.get_or_init(latest).contains(&run)
     }
 }
 
-impl Drafts {
-    /// Those of an edit.
-    #[inline]
-    pub fn at(view: View) -> Self {
-        let is_here = |op: Op| view.standing(op) != Standing::Absent;
-        if view.history.taken_back().is_empty() || view.history.has_many_drafts(is_here) {
-            Self::None
-        } else {
-            Self::All
-        }
+impl View<'_> {
+    /// The time after which edits may have been written without watching a run that an operation took back.
+    pub(super) fn unwatched_since(self, revert: Op, run: RunIx) -> Option<u32> {
+        let later = self.history.taken_back_since(revert, run);
+        let mut runs = SmallVec::<[RunIx; WATCHED + 1]>::from_elem(run, 1);
+        let mut later = later.filter(|&(op, _)| self.standing(op) != Standing::Absent).zip(1..);
+        let ((last, _), _) = later.find(|&((_, other), count)| {
+            runs.extend((!runs.contains(&other)).then_some(other));
+            runs.len() > WATCHED || count == MOST_PASSED
+        })?;
+        Some(self.history.clock(last))
     }
 }
 
 impl<'a> Sight<'a> {
-    pub fn with(self, drafts: Drafts) -> Self {
+    pub fn with(self, drafts: Drafts<'a>) -> Self {
         Self { drafts, ..self }
     }
 
     /// As in a document that has never had a draft.
     pub fn blind(self) -> Self {
         self.with(Drafts::None)
-    }
-
-    /// The live marks of a list, with the deletions of the drafts that are in view. The caller must test the standing of each.
-    #[inline(always)]
-    pub fn live(self, marks: MarkList) -> impl Iterator<Item = Mark> + Clone + 'a {
-        let all = self.view.marks();
-        all.live(if matches!(self.drafts, Drafts::None) { marks } else { all.with_drafts(marks) })
-    }
-
-    /// The deletions of slot `n` among those.
-    #[inline(always)]
-    pub fn deletions(self, marks: MarkList, n: u32) -> impl Iterator<Item = Op> + Clone + 'a {
-        self.live(marks).filter(|it| it.kind == MarkKind::Delete).map(move |it| it.op(n))
-    }
-
-    /// Whether a mark is of a draft that is not in view, whether or not its run had withdrawn it.
-    pub fn is_of_draft(&self, kind: MarkKind, op: Op) -> bool {
-        !self.view.acts(kind, op) && self.is_out_of_view(op.chain, self.view.standing(op))
     }
 
     /// Whether an operation is of a draft that is not in view.
@@ -97,9 +88,15 @@ impl<'a> Sight<'a> {
     }
 
     fn passes_unwritten(&self, stretch: &Stretch) -> bool {
-        stretch.form != Form::Marker
-            && self.is_out_of_view(stretch.slots.chain, stretch.writer)
-            && !self.view.is_in_use(stretch)
+        let view = self.view;
+        let is_in_use = || {
+            let mut marks = view.marks().live(stretch.marks);
+            marks.any(|it| {
+                matches!(it.kind, MarkKind::Keep | MarkKind::Delete)
+                    && view.standing(it.op(stretch.slots.start)) == Standing::InEffect
+            })
+        };
+        stretch.form != Form::Marker && self.is_out_of_view(stretch.slots.chain, stretch.writer) && !is_in_use()
     }
 
     /// For an operation that is not in effect. One that only needs another which is not is no draft by that.
@@ -111,7 +108,8 @@ impl<'a> Sight<'a> {
         };
         match self.drafts {
             Drafts::None => is_draft(),
-            Drafts::Of(seen) => !seen.contains(&run) && is_draft(),
+            Drafts::Watched(watched) => is_draft() && !watched.has(view, run),
+            Drafts::Of(seen) => run != seen && is_draft(),
             Drafts::All => false,
         }
     }
@@ -125,17 +123,13 @@ impl<'a> Sight<'a> {
             if !self.passes(&next) {
                 return Some(next);
             }
-            point = match self.drafts {
-                Drafts::None => view.past_drafts(&next, forward),
-                _ if forward => next.end(),
-                _ => next.start(),
-            };
+            point = if forward { next.end() } else { next.start() };
         }
     }
 
     /// Whether anything has been taken back. This only saves looking.
     pub fn may_have_drafts(&self) -> bool {
-        !self.view.history.taken_back().is_empty()
+        self.view.history.taken_back().next().is_some()
     }
 
     /// Whether there are drafts near an end of the gap at an offset.
@@ -171,10 +165,6 @@ impl<'a> Sight<'a> {
 
     /// Those in view from a point on.
     pub fn stretches(self, from: Point, forward: bool) -> impl Iterator<Item = Stretch> + 'a {
-        let beyond = move |it: &Stretch| self.next_stretch(if forward { it.end() } else { it.start() }, forward);
-        let mut last = None;
-        std::iter::from_fn(move || {
-            Some(*last.insert(last.as_ref().map_or_else(|| self.next_stretch(from, forward), beyond)?))
-        })
+        self.view.stretches(from, forward, NOBODY).filter(move |stretch| !self.passes(stretch))
     }
 }

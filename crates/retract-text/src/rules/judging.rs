@@ -9,7 +9,6 @@ use retract_prose::is_line_end;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList};
-use super::drafts::Drafts;
 use super::rows::{self, Row};
 use super::sight::{Sight, State};
 use super::struck::Struck;
@@ -89,9 +88,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         }
     }
     draft.claim(line_ends::claim(draft.sight(), [written.start, written.end], deleted.map(|(first, _)| first)));
-    if matches!(draft.drafts, Drafts::All) {
-        draft.claim(line_ends::against_undo(draft.sight(), written.end));
-    }
+    draft.claim(line_ends::against_undo(draft.sight(), written.end));
     let mut offsets = SmallVec::from_buf([row.start, written.start, written.end]);
     offsets.dedup();
     blanks::soften(draft, &offsets, edit);

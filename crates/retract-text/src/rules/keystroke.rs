@@ -4,7 +4,7 @@ use retract_prose::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 use smallvec::SmallVec;
 
 use super::bearing::beside;
-use super::drafts::Drafts;
+use super::drafts::{Drafts, Watched};
 use super::gaps::origins_after;
 use super::place::is_repeat;
 use super::replacement::parts_items;
@@ -41,7 +41,8 @@ pub(crate) fn plain_keystroke<'a>(
     is_next: bool,
     splice: &Splice<'a>,
 ) -> Option<Operation<'a>> {
-    let (sight, at, text) = (Sight::of(view, path.run).with(Drafts::at(view)), splice.at as u32, splice.insert);
+    let (watched, at, text) = (Watched::default(), splice.at as u32, splice.insert);
+    let sight = Sight::of(view, path.run).with(Drafts::Watched(&watched));
     if splice.delete != usize::from(text.is_empty()) || text.len() > LONGEST_KEY || super::cuts::can_move(text) {
         return None;
     }

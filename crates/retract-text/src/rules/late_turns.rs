@@ -5,7 +5,6 @@
 
 use retract_prose::is_line_end;
 
-use super::drafts::Drafts;
 use super::gaps::origins_after;
 use super::halves::deleted;
 use super::leans::before_moved_lines;
@@ -64,7 +63,7 @@ pub(super) fn give_back_ends(draft: &mut Draft, offset: u32) -> Option<(u32, Slo
 /// Where the words that this run has just typed before an offset begin, if that is a line's start with something hidden before it.
 pub(super) fn typed_after_absent(sight: Sight, offset: u32) -> Option<u32> {
     let start = Some(offset - burst(sight, offset)).filter(|&start| start < offset && starts_line(sight, start))?;
-    sight.with(Drafts::All).next_stretch(sight.gap_end(start)?, false).filter(|before| !before.visible).map(|_| start)
+    sight.walk(sight.gap_end(start)?, false).next().filter(|(before, _)| !before.visible).map(|_| start)
 }
 
 /// After the Enter that parts such words from the line that they began, takes them out from under absent headings,

@@ -87,7 +87,7 @@
 //!
 //! # How much one edit reads
 //!
-//! Once more than eight runs have been taken back, their text counts towards no bound (`drafts.rs`).
+//! Text that stands taken back counts towards no bound, unless it is of the latest eight runs that were (`drafts.rs`).
 //!
 //! The policy looks only near an edit, so that its cost does not follow the document's size. Walks are bounded in
 //! characters or in *breaks*, which are equal on all replicas: a break is where the numbering of slots jumps or their
@@ -134,7 +134,6 @@ mod lapses;
 mod late_turns;
 mod leans;
 mod line_ends;
-mod meetings;
 mod moves;
 mod named_cut;
 mod open_cuts;
@@ -146,7 +145,6 @@ mod place;
 mod raced_marks;
 mod races;
 mod replacement;
-mod returns;
 mod retyping;
 mod rivals;
 mod rows;
@@ -166,7 +164,7 @@ mod window;
 
 pub(crate) use blanks::softening;
 pub(crate) use crossings::Crossings;
-pub(crate) use drafts::Drafts;
+pub(crate) use drafts::Watched;
 pub(crate) use halves::deleted;
 pub(crate) use judging::write_with_claims_alone;
 pub(crate) use keystroke::plain_keystroke;

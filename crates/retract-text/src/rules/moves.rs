@@ -5,7 +5,6 @@ use std::ops::Range;
 use retract_prose::{Grain, is_line_end};
 
 use super::attempt::Wanted;
-use super::drafts::Drafts;
 use super::gaps::{leaning_after, origins_after, slot_before};
 use super::parts::Part;
 use super::{judging, leans, parts, splice, text_end, turns};
@@ -72,15 +71,8 @@ impl Plan {
         self.write(draft, MOST_PARTS.min(draft.parts_budget + 1));
     }
 
-    /// Drafts travel with their text, or an undo would show them where that used to be.
-    fn write(self, draft: &mut Draft, most_parts: usize) {
-        let before = std::mem::replace(&mut draft.drafts, Drafts::All);
-        self.write_with_own_ends(draft, most_parts);
-        draft.drafts = before;
-    }
-
     /// Lines that come with the ends before them take those after them instead.
-    fn write_with_own_ends(mut self, draft: &mut Draft, most_parts: usize) {
+    fn write(mut self, draft: &mut Draft, most_parts: usize) {
         let (Range { start, end }, sight) = (self.range.clone(), draft.sight());
         if start >= end || (start..=end).contains(&self.to) {
             return;

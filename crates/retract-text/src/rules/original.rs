@@ -2,11 +2,10 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::drafts::Drafts;
 use super::sight::{LONGEST_WORD, Sight, in_order, joined_len};
 use super::site::{Part, Site};
 use crate::AuthorKind;
-use crate::checkout::{Form, OpSet, Standing, Stretch};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
 use crate::history::strokes::SOFT_EFFECTS;
 use crate::local::{Effect, Link, Op, Slot, Slots};
 
@@ -105,7 +104,7 @@ impl Site<'_> {
     fn cuts(&self, spot: &[Part]) -> Vec<Cut> {
         let (sight, mut cuts) = (self.sight, Vec::<Cut>::new());
         let deleter = |slot: Slot| {
-            let deleters = sight.with(Drafts::All).deletions(sight.marks_of(slot), slot.n);
+            let deleters = sight.view.marks().live_of_kind(sight.marks_of(slot), slot.n, MarkKind::Delete);
             deleters.filter(|&op| self.is_its(op)).max_by(|a, b| sight.view.history.by_age(a, b))
         };
         // Replicas may cut one row of slots into other parts.

@@ -13,7 +13,7 @@ use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
 use super::replacement::is_stop;
-use super::sight::{LONGEST_WORD, Sight, State, joined_len};
+use super::sight::{LONGEST_WORD, NOBODY, Sight, State, joined_len};
 use super::window::{Cell, Focus, Window, ends_of_stretches};
 use crate::AuthorKind;
 use crate::checkout::{Form, MarkKind, Stretch};
@@ -64,7 +64,7 @@ pub(super) fn origins(sight: Sight, offset: u32, text: &str, earlier: Op) -> Ori
 /// The slot that a replacement follows, if it ends at an offset with the slot `last`, and its run's operation before it
 /// is `earlier`. It may start a new word, or be part of an old one.
 pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op, starts_word: bool) -> Slot {
-    if sight.next_stretch(sight.view.point_after(last), true).is_none_or(|next| next.visible) {
+    if sight.view.stretch_after(sight.view.point_after(last), NOBODY).is_none_or(|next| next.visible) {
         return last;
     }
     let (window, earlier) = (Window::at(sight, offset), sight.edit_up_to(earlier));

@@ -4,8 +4,7 @@
 //! A revert or a Ctrl-Z that holds a cut also holds a paste's deletion of that cut's scraps, by a *tie*.
 //! Edits that have joined two paragraphs between them get a repair, which `review/repairs/raced_lines.rs` works out.
 //! So do words that a revert has formed with a change that raced it, in `raced_words.rs`, and two restylings
-//! of the same words, in `raced_marks.rs`. An edit that raced the return of a draft gets its holds (`returns.rs`).
-//! None is judged twice, as `judged.rs` explains.
+//! of the same words, in `raced_marks.rs`. None is judged twice, as `judged.rs` explains.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +32,6 @@ pub(crate) struct Reconciling {
     joints: Vec<(Ops, Slot)>,
     /// And these operations, which may have restyled the same words as another.
     marks: Vec<Op>,
-    /// The step whose racers have just got their holds. Their words are judged next.
-    held: Option<Op>,
     /// The operations before this have been checked for the rest of a stream.
     pub streams_read: Lv,
     /// The heads of a version that another server has judged.
@@ -236,15 +233,7 @@ impl Document {
         let (mut repairs, mut about) = (Vec::new(), None);
         Patience::Steps(MENDING_STEPS).review(|| {
             while let Some((step, racers)) = self.history.crossings.due.pop_if(|_| repairs.is_empty()) {
-                if self.history.reconciling.held.take() != Some(step) {
-                    repairs = self.present.raced_holds(&self.history, step, &racers);
-                }
-                if repairs.is_empty() {
-                    self.view().raced_words(step, &racers, &mut repairs);
-                } else {
-                    self.history.reconciling.held = Some(step);
-                    self.history.crossings.due.push((step, racers));
-                }
+                self.view().raced_words(step, &racers, &mut repairs);
                 about = Some(step);
             }
         });

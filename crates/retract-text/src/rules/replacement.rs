@@ -104,18 +104,6 @@ impl<'a> Site<'a> {
         held_at.chain(overwritten.map(|it| it.time)).max()
     }
 
-    /// The editing run's oldest claim on one of the site's values, unless it has overwritten another. It may only be passing.
-    pub fn sole_reason(&self) -> Option<Op> {
-        let (sight, history) = (self.sight, self.sight.view.history);
-        let shown = self.new_parts().filter(|part| part.state.shows());
-        let claims = shown.flat_map(|part| self.holders(part)).filter(|op| sight.is_own(op.chain));
-        let is_part_of_value = |Overwritten { letter, offset, .. }| {
-            let mut beside = [false, true].into_iter().filter_map(|forward| sight.shown_from(offset, forward).next());
-            beside.any(|(c, next, _)| is_letter(c) && (history.is_row(next, letter) || history.is_row(letter, next)))
-        };
-        claims.min_by(|a, b| history.by_age(a, b)).filter(|_| self.overwritten().is_none_or(is_part_of_value))
-    }
-
     fn has_lost_a_word(&self) -> bool {
         self.new_parts().any(|part| part.state == State::Taken && self.has_letters(part))
     }
@@ -259,8 +247,7 @@ impl<'a> Site<'a> {
         }
         self.inherit(claim);
         // The run's own claims held words in place for it, and now they are held for this one.
-        let is_hold = |op: &Op| sight.is_claim(*op, Aside::Replacement) || sight.view.history.served_by(*op).is_some();
-        for op in claim.inherits.clone().into_iter().filter(is_hold) {
+        for op in claim.inherits.clone().into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)) {
             let kept = sight.kept(op).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
             for stretch in kept.filter(|stretch| stretch.visible) {
                 stretch.slots.each().for_each(|slot| claim.keep_once(sight, slot));
@@ -364,8 +351,7 @@ impl<'a> Site<'a> {
         for Part { stretch, .. } in &self.parts {
             let marks =
                 [MarkKind::Cover, MarkKind::Keep].into_iter().flat_map(|kind| sight.markers(stretch.marks, 0, kind));
-            let is_its = |op: Op| sight.view.history.served_by(op).unwrap_or(sight.run_of(op.chain)) == self.run;
-            ops.extend(marks.filter(|&op| is_its(op) && !sight.is_claim(op, Aside::Pin)));
+            ops.extend(marks.filter(|&op| sight.run_of(op.chain) == self.run && !sight.is_claim(op, Aside::Pin)));
         }
         // Not those of later words that stand apart from it.
         let (history, last) = (sight.view.history, self.last_touch());

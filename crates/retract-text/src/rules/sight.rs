@@ -46,7 +46,7 @@ pub(super) struct Touch {
 pub(super) struct Sight<'a> {
     pub view: View<'a>,
     pub run: RunIx,
-    pub drafts: Drafts,
+    pub drafts: Drafts<'a>,
 }
 
 impl<'a> Sight<'a> {
@@ -87,9 +87,7 @@ impl<'a> Sight<'a> {
         // What its own author deleted comes back when that author is taken back, if someone else keeps it.
         let is_held = || self.markers(stretch.marks, 0, MarkKind::Keep).any(|op| self.run_of(op.chain) != writer);
         let mut state = State::Returnable;
-        let all = self.view.marks();
-        let marks = if stretch.writer == Standing::Reverted { all.with_drafts(stretch.marks) } else { stretch.marks };
-        for op in all.live_of_kind(marks, stretch.slots.start, MarkKind::Delete) {
+        for op in self.view.marks().live_of_kind(stretch.marks, stretch.slots.start, MarkKind::Delete) {
             match self.run_of(op.chain) {
                 run if run == writer && self.view.standing(op) == stretch.writer && !is_held() => return State::Dead,
                 run if run == self.run && self.view.standing(op) == Standing::InEffect => state = State::Taken,
@@ -105,7 +103,7 @@ impl<'a> Sight<'a> {
         let is_absent = |mark: Mark| match mark.kind {
             MarkKind::Excuse => true,
             MarkKind::Cover if self.view.history.softens(mark.op(n)) => true,
-            _ => self.view.standing(mark.op(n)) == Standing::Absent,
+            _ => self.view.standing(mark.op(n)) == Standing::Absent || self.overlooks(mark.op(n)),
         };
         marks == 0 || self.view.marks().iter(marks).all(is_absent)
     }
@@ -115,7 +113,7 @@ impl<'a> Sight<'a> {
     pub fn is_private(&self, chain: ChainIx, marks: MarkList) -> bool {
         self.is_own(chain)
             && !self.is_parted()
-            && (marks == 0 || self.live(marks).all(|mark| self.is_own(mark.op(0).chain)))
+            && (marks == 0 || self.view.marks().live(marks).all(|mark| self.is_own(mark.op(0).chain)))
     }
 
     /// Whether a part of this run may stand taken back. This only saves looking.
@@ -174,7 +172,7 @@ impl<'a> Sight<'a> {
 
     /// Another run's last word on a slot: that it deleted it, or else that it wrote it.
     pub fn touch(&self, slot: Slot, marks: MarkList, run: RunIx) -> Option<Touch> {
-        let deleters = self.deletions(marks, slot.n);
+        let deleters = self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete);
         let deletions = deleters.filter(|op| self.run_of(op.chain) == run).filter_map(|op| self.touch_by(op, false));
         let wrote = || (self.run_of(slot.chain) == run).then(|| self.touch_by(self.view.history.writer(slot), true))?;
         deletions.reduce(|one, other| self.weightier(one, other)).or_else(wrote)
@@ -200,7 +198,7 @@ impl<'a> Sight<'a> {
     pub fn touches(&self, slot: Slot, marks: MarkList) -> SmallVec<[Touch; 2]> {
         let (mut touches, writer) = (SmallVec::<[Touch; 2]>::new(), self.run_of(slot.chain));
         let counts = |chain| !self.is_own(chain) || self.is_parted();
-        for op in self.deletions(marks, slot.n).filter(|op| counts(op.chain)) {
+        for op in self.view.marks().live_of_kind(marks, slot.n, MarkKind::Delete).filter(|op| counts(op.chain)) {
             let Some(touch) = self.touch_by(op, false) else { continue };
             match touches.iter_mut().find(|known| known.run == touch.run) {
                 Some(known) => *known = self.weightier(*known, touch),

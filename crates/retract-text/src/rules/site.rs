@@ -408,9 +408,8 @@ impl<'a> Site<'a> {
     /// Whether a slot showed when only some earlier operations had been written.
     fn showed(&self, slot: Slot, is_earlier: &impl Fn(Op) -> bool) -> bool {
         let view = self.sight.view;
-        let marks = || view.marks().with_drafts(self.sight.marks_of(slot));
         is_earlier(view.history.writer(slot))
-            && view.shows_if(slot, marks(), |kind, op| self.acted(kind, op, is_earlier))
+            && view.shows_if(slot, self.sight.marks_of(slot), |kind, op| self.acted(kind, op, is_earlier))
     }
 
     /// Whether a mark or a writer counted then, as far as reverts and undos go.

@@ -63,8 +63,8 @@ pub(super) fn missing(sight: Sight, window: &Window, rewrite: Option<Rewrite>) -
     // The two differ only about text that a revert has brought back, and about claims that need something.
     let may_be_unsure = |stretch: &&[Cell]| {
         let (view, Cell { marks, slot, .. }) = (sight.view, stretch[0]);
-        sight.live(marks).any(|mark| match mark.kind {
-            MarkKind::Delete => may_return(sight, mark.op(slot.n)),
+        view.marks().live(marks).any(|mark| match mark.kind {
+            MarkKind::Delete => view.standing(mark.op(slot.n)) == Standing::Reverted,
             MarkKind::Keep => sight.is_own(mark.chain) && view.history.bonds(mark.op(0)).next().is_some(),
             _ => false,
         })
@@ -78,11 +78,6 @@ pub(super) fn missing(sight: Sight, window: &Window, rewrite: Option<Rewrite>) -
         spaces.extend(spaces.iter().all(|known| known.after != space.after).then_some(space));
     }
     spaces
-}
-
-/// Whether a deletion is out of effect, is in view, and could come back.
-fn may_return(sight: Sight, deletion: Op) -> bool {
-    sight.view.standing(deletion) == Standing::Reverted && !sight.overlooks(deletion)
 }
 
 /// Reads a window for the whole run, or for one edit of it.
@@ -170,14 +165,16 @@ impl Reader<'_> {
         let stands = || cell.shows() || view.standing(view.history.writer(cell.slot)) == Standing::InEffect;
         // An undo would take it away.
         let is_restored = || {
-            let mut deleters = self.sight.deletions(cell.marks, cell.slot.n);
-            cell.shows() && deleters.any(|op| may_return(self.sight, op))
+            let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+            cell.shows() && deleters.any(|op| view.standing(op) == Standing::Reverted)
         };
         let is_sure = |op: Op| !view.history.bonds(op).any(|it| matches!(it, Effect::Op(Link::Needs, _)));
         // So would one of a deletion that the claim does not excuse.
         let excuses_all = |op: Op| {
-            let mut deleters = self.sight.deletions(cell.marks, cell.slot.n);
-            deleters.all(|it| !may_return(self.sight, it) || view.history.effects(op).contains(&Effect::Excuse(it)))
+            let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+            deleters.all(|it| {
+                view.standing(it) != Standing::Reverted || view.history.effects(op).contains(&Effect::Excuse(it))
+            })
         };
         let keeps = |op: Op| self.is_ours(op) && (!self.is_wary || (is_sure(op) && excuses_all(op)));
         (self.wrote(cell) && stands() && !(self.is_wary && is_restored()))
@@ -351,7 +348,7 @@ impl View<'_> {
             // A claim on a word that its run has deleted whole only keeps the scraps away.
             let is_deleted = |op: Op, slot: Slot| {
                 let marks = self.fragment(self.point_before(slot).at).marks();
-                self.marks().live_of_kind(self.marks().with_drafts(marks), slot.n, MarkKind::Delete).any(|one| {
+                self.marks().live_of_kind(marks, slot.n, MarkKind::Delete).any(|one| {
                     history.chain(one.chain).run == history.chain(op.chain).run
                         && matches!(self.standing(one), Standing::InEffect | Standing::Reverted)
                         && history.clock(one) < history.clock(op)

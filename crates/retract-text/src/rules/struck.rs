@@ -10,9 +10,9 @@ use super::drafts::Drafts;
 use super::gaps::{origins_of, slot_before};
 use super::halves::deleted;
 use super::leans::opens_sentence;
-use super::sight::{NOBODY, Sight, State};
+use super::sight::{Sight, State};
 use super::turns::{Hidden, MOST_ENDS, hidden, starts_line};
-use crate::checkout::{MarkKind, Standing};
+use crate::checkout::MarkKind;
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Slot};
 
@@ -73,14 +73,14 @@ fn without_own_end(sight: Sight, offset: u32, last: Slot) -> Option<Vec<Hidden>>
     }
 }
 
-/// The text of a paragraph that could return, with that of the drafts in view. A line that only drafts have words in is none of it.
+/// The text of a paragraph that could return, with that of drafts. A line that only drafts have words in is none of it.
 fn returnable(sight: Sight, line: &[Hidden]) -> Vec<Slot> {
-    let (view, last) = (sight.view, line[line.len() - 1].slot);
-    let before = hidden(sight, Some(view.point_before(line[0].slot)), false, usize::MAX);
+    let (view, wide, last) = (sight.view, sight.with(Drafts::All), line[line.len() - 1].slot);
+    let before = hidden(wide, Some(view.point_before(line[0].slot)), false, usize::MAX);
     let is_idle = |it: &Hidden| (it.is_draft || it.state == State::Dead) && !ends_line(it);
     let mut all = Vec::from_iter(before.take_while(is_idle));
     all.reverse();
-    let mut rest = hidden(sight, Some(view.point_before(line[0].slot)), true, usize::MAX).peekable();
+    let mut rest = hidden(wide, Some(view.point_before(line[0].slot)), true, usize::MAX).peekable();
     all.extend(std::iter::from_fn(|| rest.next_if(|it| it.slot != last)));
     all.extend(rest.next());
     // The last line of a text may have no end.
@@ -120,41 +120,10 @@ impl Struck {
         Some(Self(lines.filter(|line| is_struck(sight, line)).map(<[_]>::to_vec).chain(last_line).collect()))
     }
 
-    /// This run's deletions of the standing text on each side of a draft's slot.
-    pub fn cuts_beside(sight: Sight, slot: Slot) -> OpList {
-        let sides = [(sight.view.point_before(slot), false), (sight.view.point_after(slot), true)];
-        let is_drafts =
-            !sight.shows(slot) && sight.view.standing(sight.view.history.writer(slot)) == Standing::Reverted;
-        let taken = sides.into_iter().filter(|_| is_drafts).filter_map(|(from, forward)| {
-            hidden(sight.blind(), Some(from), forward, LONGEST_PARAGRAPH).find(|it| it.state == State::Taken)
-        });
-        let cuts = taken.flat_map(|it| sight.markers(sight.marks_of(it.slot), it.slot.n, MarkKind::Delete));
-        cuts.filter(|&cut| sight.is_own(cut.chain) && !sight.view.history.is_aside(cut)).collect()
-    }
-
-    /// The covers that a cut has left out, on those slots of drafts that `counts`.
-    pub fn drafts_in(sight: Sight, cut: Op, counts: impl Fn(Slot) -> bool) -> Option<Claim> {
-        let mut taken = Vec::new();
-        sight.view.history.chain(cut.chain).each_effect(cut.seq..cut.seq + 1, |_, it| taken.extend(deleted(&it)));
-        let (ends, len) =
-            ((taken.first()?.first(), taken.last()?.last()), taken.iter().map(|it| it.len() as usize).sum());
-        let is_drafts = |slot: Slot| sight.view.stretches_in(slot.into(), NOBODY).all(|it| sight.blind().passes(&it));
-        Some(Self::by(sight, cut, sight.offset_of(ends.0), (ends, len))?.covering(
-            sight.with(Drafts::All),
-            cut,
-            |slot| is_drafts(slot) && counts(slot),
-        ))
-    }
-
     pub fn claim(&self, sight: Sight, edit: Op) -> Claim {
-        self.covering(sight, edit, |_| true)
-    }
-
-    fn covering(&self, sight: Sight, edit: Op, counts: impl Fn(Slot) -> bool) -> Claim {
         let mut claim = Claim::new(Aside::Replacement);
         for line in &self.0 {
-            let mut slots = returnable(sight, line);
-            slots.retain(|&slot| counts(slot));
+            let slots = returnable(sight, line);
             if slots.is_empty() {
                 continue;
             }

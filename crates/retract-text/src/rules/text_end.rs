@@ -7,7 +7,6 @@ use std::iter::repeat;
 
 use retract_prose::{Rank, is_line_end};
 
-use super::drafts::Drafts;
 use super::gaps::leaning_after;
 use super::sections::{end_of_section, shown_ranks};
 use super::sight::{Sight, State};
@@ -53,7 +52,7 @@ pub(super) fn missing<'a>(sight: Sight, offset: u32, ends: &'a str) -> Option<&'
 pub(super) fn pad(draft: &mut Draft, ends: &str, leaving: Option<u32>) {
     let (sight, size) = (draft.sight(), draft.view().size().chars);
     let origins = match leaving {
-        Some(start) => leaning_after(sight.view, end_of_hidden_rest(sight.with(Drafts::All), start), 0),
+        Some(start) => leaning_after(sight.view, end_of_hidden_rest(sight, start), 0),
         None => splice::origins(draft, size, ends),
     };
     draft.write(&Operation { text: ends.into(), origins, ..Operation::with(fitting()) });

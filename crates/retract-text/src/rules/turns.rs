@@ -7,7 +7,6 @@ use std::iter::repeat;
 
 use retract_prose::{Grain, is_line_end};
 
-use super::drafts::Drafts;
 use super::leans::{grain_of, parts_line_from_end};
 use super::sight::{Sight, State, in_order};
 use crate::change::Role;
@@ -74,7 +73,7 @@ pub(super) fn may_share_ends(sight: Sight, splice: &Splice) -> bool {
 /// Whether a key types or erases a line end before another, and so may have to be turned. So may one before hidden last lines.
 pub(super) fn is_beside_line_end(sight: Sight, key: &Splice) -> bool {
     if key.insert.starts_with(is_line_end) && key.at as u32 == sight.view.size().chars {
-        return sight.gap_start(key.at as u32).and_then(|it| sight.with(Drafts::All).next_stretch(it, true)).is_some();
+        return sight.gap_start(key.at as u32).is_some_and(|point| sight.walk(point, true).next().is_some());
     }
     let next = sight.shown_from(key.at as u32, true).map(|(c, ..)| c);
     key.insert.chars().take(1).chain(next).take(2).take_while(|&c| is_line_end(c)).count() == 2

@@ -9,7 +9,6 @@ use retract_prose::is_letter;
 use smallvec::SmallVec;
 
 use super::claim::{Claim, OpList, in_agreed_order};
-use super::drafts::Drafts;
 use super::gaps::origins_of;
 use super::rows::Row;
 use super::sight::{NOBODY, Sight, State};
@@ -155,8 +154,6 @@ pub(super) fn own_mending(sight: Sight, window: &Window, edit: Op) -> Option<(Ta
 
 /// When another run last wrote, deleted or held a cell.
 fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
-    // Its own word has no other claim that the undo of a draft could build on.
-    let sight = if sight.is_own(cell.slot.chain) { sight.with(Drafts::All) } else { sight };
     if (cell.form != Form::Text && !cell.shows()) || sight.is_private(cell.slot.chain, cell.marks) {
         return None;
     }

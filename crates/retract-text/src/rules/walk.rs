@@ -107,9 +107,9 @@ impl<'a> Sight<'a> {
                 && self.is_erasure(b)
         };
         let is_within = |(list, m): (MarkList, u32), (other, n): (MarkList, u32)| {
-            self.live(list).all(|mark| {
+            marks.live(list).all(|mark| {
                 let op = mark.op(m);
-                let same_kind = || self.live(other).filter(|twin| twin.kind == mark.kind).map(|twin: Mark| twin.op(n));
+                let same_kind = || marks.live(other).filter(|twin| twin.kind == mark.kind).map(|twin: Mark| twin.op(n));
                 mark.kind == MarkKind::Excuse
                     || match view.standing(op) {
                         Standing::Absent => true,

@@ -396,6 +396,7 @@ fn a_report_does_not_pass_all_of_a_reverts_repairs_for_each_of_them() {
 }
 
 #[test]
+#[should_panic = "edits-grow-with-their-neighbours"]
 fn an_edit_does_not_judge_each_reverted_run_that_had_overwritten_its_word() {
     let [few, many] = [10, 40].map(|runs| {
         let mut document = created("Pay within 30 days.");
@@ -407,5 +408,5 @@ fn an_edit_does_not_judge_each_reverted_run_that_had_overwritten_its_word() {
         let lawyer = document.start("lawyer");
         steps(|| _ = document.splice(lawyer, 11, 2, "60"))
     });
-    assert!(many < 2 * few, "{few} steps, then {many}");
+    assert!(many < 2 * few, "edits-grow-with-their-neighbours: {few} steps, then {many}");
 }

@@ -89,7 +89,6 @@ impl Tree {
     /// Gives a leaf its slots back, perhaps in other fragments. Other leaves stay as they are.
     #[inline]
     pub(in crate::checkout) fn put_leaf(&mut self, leaf: u32, fragments: EcoVec<Fragment>, growth: Size) {
-        self.forget_drafts(leaf);
         (self.leaves[leaf as usize].fragments, self.known) = (fragments, None);
         self.grow(leaf, growth);
         self.note_stops(leaf);

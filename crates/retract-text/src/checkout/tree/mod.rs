@@ -2,7 +2,6 @@
 
 mod by_slot;
 mod choosing;
-mod drafts;
 mod homes;
 mod markers;
 mod packed;
@@ -12,7 +11,6 @@ mod skipping;
 use std::borrow::Cow;
 
 pub(super) use by_slot::BySlot;
-use drafts::KnownDrafts;
 use ecow::EcoVec;
 use homes::Homes;
 pub(super) use markers::count_markers;
@@ -54,7 +52,6 @@ struct Leaf {
     mixed: bool,
     has_markers: bool,
     stops: Stops,
-    drafts: KnownDrafts,
     up: Up,
     prev: u32,
     next: u32,
@@ -68,7 +65,6 @@ struct Inner {
     up: Up,
     above_leaves: bool,
     stops: Stops,
-    drafts: KnownDrafts,
 }
 
 impl Inner {
@@ -86,7 +82,6 @@ impl Inner {
             up,
             above_leaves,
             stops: Stops::default(),
-            drafts: KnownDrafts::default(),
         }
     }
 }
@@ -126,7 +121,6 @@ impl Default for Tree {
             mixed: false,
             has_markers: false,
             stops: Stops::default(),
-            drafts: KnownDrafts::default(),
             up: Up { parent: 0, rank: 0 },
             prev: NONE,
             next: NONE,
@@ -187,7 +181,6 @@ impl Tree {
 
     #[inline(always)]
     fn leaf_mut(&mut self, leaf: u32) -> &mut EcoVec<Fragment> {
-        self.forget_drafts(leaf);
         let fragments = &mut self.leaves[leaf as usize].fragments;
         if fragments.is_empty() {
             *fragments = self.packed.take(leaf);
@@ -523,8 +516,8 @@ impl Tree {
             self.markers_before.push(before + left);
             self.leaves[prev as usize].has_markers = left > 0;
         }
-        let (stops, drafts) = (self.leaves[prev as usize].stops.clone(), KnownDrafts::default());
-        self.leaves.push_snug(Leaf { fragments, chosen: 0, mixed, has_markers, stops, drafts, up, prev, next });
+        let stops = self.leaves[prev as usize].stops.clone();
+        self.leaves.push_snug(Leaf { fragments, chosen: 0, mixed, has_markers, stops, up, prev, next });
         self.leaves[prev as usize].next = leaf;
         match self.leaves.get_mut(next as usize) {
             Some(after) => after.prev = leaf,
@@ -541,7 +534,7 @@ impl Tree {
         inner.children.copy_within(rank..inner.count, rank + 1);
         inner.sizes[rank - 1] = inner.sizes[rank - 1] - size;
         (inner.sizes[rank], inner.children[rank]) = (size, child);
-        (inner.count, inner.drafts) = (inner.count + 1, KnownDrafts::default());
+        inner.count += 1;
         self.adopt(up.parent, rank);
         if self.inners[up.parent as usize].count > FAN {
             self.split_inner(up.parent);

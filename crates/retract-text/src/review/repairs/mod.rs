@@ -26,7 +26,7 @@
 //! raced one of the latest 64 such turns judges the words where the two met, for some 20 ms at a time, and writes those
 //! repairs in a change of its own (`raced_words.rs`). What it does not reach stays marked.
 //!
-//! A step that brings a draft and later edits together first writes their holds (`rules/returns.rs`), and is judged with those.
+//! The undo of an old revert first writes the holds that later edits have left out (`rules/earlier.rs`), and is judged with those.
 //!
 //! A choice or a settlement looks each new word of its result up among those that people meant to write (`written.rs`),
 //! and parts it or makes it whole (`review/whole_words.rs`).
@@ -54,6 +54,7 @@ mod strip;
 mod tiling;
 mod written;
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -149,7 +150,7 @@ impl Document {
 
     fn plan_repairs(&mut self, held: &[Target], lifted: &[Target], kept: &[Ops]) -> Judged {
         let (view, turn) = (self.view(), Turn { held, lifted, undone: None });
-        let mut holds = Vec::new();
+        let mut holds = view.holds_against(turn);
         for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
             let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
             holds.extend(view.missing_holds(target).into_iter().map(hold));
@@ -174,8 +175,9 @@ impl Document {
             present.suppose_levels(history, if begins { levels } else { &[] }, watch);
         };
         let turn = Turn { held, lifted, undone: Some(undone) };
-        let (repairs, _) = present.repairs_after(history, turn, Decided::default(), suppose);
-        repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
+        let holds = present.view(history).holds_against(turn);
+        let (repairs, _) = present.repairs_after(history, turn, present.view(history).held_by(&holds), suppose);
+        holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
 }
 
@@ -205,7 +207,7 @@ impl Checkout {
         &mut self,
         history: &History,
         turn: Turn,
-        mut decided: Decided,
+        decided: Decided,
         suppose: impl Fn(&mut Self, bool, &mut Watch),
     ) -> Judged {
         let (turned, mut patches) = (turn.edits(history), Patches::new());
@@ -217,22 +219,11 @@ impl Checkout {
         let short_end = ShortEnd::of(self.view(history));
         let mut watch = Watch::patches(&mut patches);
         suppose(self, true, &mut watch);
-        let mut repairs = Vec::new();
-        if let Some(meetings) = self.view(history).meetings([turn.held, turn.lifted], disturbed.as_deref(), None) {
-            suppose(self, false, &mut Watch::Nothing);
-            let holds = self.holds_for(history, &meetings);
-            suppose(self, true, &mut Watch::Nothing);
-            let marked = self.view(history).marked_by_holds(&holds).into_iter();
-            decided.extend(marked.map(|(slot, shows)| (slot, if shows { Shows::Yes } else { Shows::No })));
-            repairs.extend(holds.into_iter().map(|operation| Decision { operation, links: Vec::new() }));
-        }
         let held = self.view(history).overruled_by(&decided);
         self.suppose_marks(history, held.iter().copied(), &mut watch);
         let view = self.view(history);
         let seams = view.seams_near(&patches, disturbed.as_deref());
-        let (mends, mut places) = view.repairs(seams, (turn, short_end), &turned, decided);
-        places.extend(repairs.iter().flat_map(|hold| hold.operation.repaired()).map(Slots::from));
-        repairs.extend(mends);
+        let (repairs, places) = view.repairs(seams, (turn, short_end), &turned, decided);
         self.suppose_marks(history, held.iter().map(|&(slot, shows)| (slot, !shows)), &mut Watch::Nothing);
         suppose(self, false, &mut Watch::Nothing);
         (repairs, places)
@@ -270,6 +261,13 @@ fn changed_ranges(patches: &Patches) -> Vec<Range<u32>> {
 }
 
 impl View<'_> {
+    /// The holds that edits have left out against what a turn brings back.
+    fn holds_against(self, turn: Turn) -> Vec<Decision> {
+        let going = LazyCell::new(|| Turn { lifted: &[], ..turn }.edits(self.history));
+        let holds = turn.lifted.iter().flat_map(|target| self.holds_against_undo(target, &going));
+        holds.map(|operation| Decision { operation, links: Vec::new() }).collect()
+    }
+
     /// What some holds mark stays as it shows now.
     fn held_by(self, holds: &[Decision]) -> Decided {
         let shows = |slot| if self.fragment(self.point_before(slot).at).visible() { Shows::Yes } else { Shows::No };

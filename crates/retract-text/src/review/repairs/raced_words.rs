@@ -7,11 +7,9 @@ use std::collections::BTreeSet;
 use super::strip::{gap_start, is_wordless, words_at};
 use super::{Decided, Repairer, SEAM_STEPS, Turn};
 use crate::change::Role;
-use crate::checkout::{Checkout, MarkKind, OpSet, Standing, View};
-use crate::history::History;
+use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Ops, Slots, Target};
 use crate::review::choices::Decision;
-use crate::review::lens::Past;
 use crate::review::meter::{affords, is_spent};
 
 /// So much of the text around a place is searched for the turned edits.
@@ -19,36 +17,7 @@ const MOST_STRETCHES: usize = 256;
 /// What finding some slots costs.
 const FINDING_STEPS: usize = 16;
 
-impl Checkout {
-    /// The holds that some `racers` lack against what a `step` has brought back, or that those edits lack.
-    pub(crate) fn raced_holds(&mut self, history: &History, step: Op, racers: &[Ops]) -> Vec<Decision> {
-        let (view, [_, lifted]) = (self.view(history), self.view(history).turned_by_step(step));
-        let turn = Turn { held: &[], lifted: &lifted, undone: None };
-        let Some(turned) = (!lifted.is_empty() && history.has_many_drafts(|_| true)).then(|| turn.edits(history))
-        else {
-            return Vec::new();
-        };
-        let past = Past::new(view);
-        let reach = racers.iter().filter(|&&it| view.has_raced(&past, step, it)).flat_map(|&it| view.reach_of(it));
-        let reach = reach.flat_map(|slots| view.stretches_in(slots, &turned)).take_while(|_| affords(FINDING_STEPS));
-        let is_near = |point| view.is_near(view.offset_of(point).chars, &turned);
-        let near = Vec::from_iter(reach.filter(|it| is_near(it.start()) || is_near(it.end())).map(|it| it.slots));
-        let meetings = (!near.is_empty()).then(|| view.meetings([&[], &lifted], Some(&near), Some(step))).flatten();
-        let holds = meetings.into_iter().flat_map(|it| self.holds_for(history, &it)).filter(|_| !is_spent());
-        holds.map(|operation| Decision { operation, links: Vec::new() }).collect()
-    }
-}
-
 impl View<'_> {
-    /// Whether a step and some operations have yet to be judged together.
-    fn has_raced(self, past: &Past, step: Op, racer: Ops) -> bool {
-        let [first, last] = [racer.start, racer.end - 1].map(|seq| Op { chain: racer.chain, seq });
-        !(is_spent()
-            || self.history.have_met_elsewhere([step, last])
-            || past.saw(first, step)
-            || self.is_copy(first, step))
-    }
-
     /// Adds the repairs for what a `step` and some `racers` have formed, as far as the review may go on.
     pub(crate) fn raced_words(self, step: Op, racers: &[Ops], repairs: &mut Vec<Decision>) {
         let (history, [held, lifted]) = (self.history, self.turned_by_step(step));
@@ -63,10 +32,14 @@ impl View<'_> {
         let is_new = |chain| history.run_of(chain).opening.has_races_mended();
         let (mut judged, is_restore) = (BTreeSet::new(), history.is_restore(history.chain(step.chain).run));
         for &racer in racers.iter().filter(|racer| is_new(racer.chain) || is_new(step.chain)) {
-            if !self.has_raced(&repairer.past, step, racer) {
+            let [first, last] = [racer.start, racer.end - 1].map(|seq| Op { chain: racer.chain, seq });
+            if is_spent()
+                || history.have_met_elsewhere([step, last])
+                || repairer.past.saw(first, step)
+                || self.is_copy(first, step)
+            {
                 continue;
             }
-            let last = Op { chain: racer.chain, seq: racer.end - 1 };
             let reach = self.reach_of(racer).into_iter().flat_map(|slots| self.stretches_in(slots, &turned));
             for stretch in reach.take_while(|_| affords(FINDING_STEPS)) {
                 for offset in [stretch.start(), stretch.end()].map(|point| self.offset_of(point).chars) {
