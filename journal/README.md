@@ -12,7 +12,7 @@ that has been overtaken says so at its top.
 | **Text and reverts** | | |
 | A revert raises a number on a run, and copies no text. | [undo-design](undo-design.md), [steps-as-targets](steps-as-targets.md), [restore-is-a-revert](restore-is-a-revert.md) | Current |
 | Each edit writes what must survive any revert of another run. | [claims](claims.md), [claims-second-round](claims-second-round.md), [rows-and-spaces](rows-and-spaces.md), [passing-claims](passing-claims.md), [rows-read-as-typed](rows-read-as-typed.md) | Current. It replaced the five edit rules of undo-design. |
-| Among many reverted runs an edit watches none, and whatever brings one back writes the holds. | [old-drafts](old-drafts.md) | Current |
+| Edits watch only the latest reverted runs, and an older revert's undo writes the holds. | [old-drafts](old-drafts.md) | Current. Watching none was built and undone. |
 | A race is judged once, where its two sides meet. | [judging-once](judging-once.md) | Current |
 | An undo lifts only what its step holds, by a model without levels. | [model-of-steps](model-of-steps.md) | Current |
 | Merge whole words in place of characters. | [words-as-the-unit](words-as-the-unit.md), [model-of-reverts](model-of-reverts.md), [word-engine](word-engine.md), [switch-put-off](switch-put-off.md) | **Replaced.** It never ran on a peer. |

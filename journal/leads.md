@@ -3,7 +3,7 @@
 What is known of causes and next steps, beyond [the known issues](../docs/known-issues.md). Most of it is a guess that nobody has tested.
 
 **What the latest fixes left.**
-- Documents with over eight reverted runs have the faults of watching none: [old drafts](old-drafts.md#what-to-try-next) has the next step. Aged seed 83000099 is untraced.
+- The two doubled wordings after an old undo come first. 25ab741e mended them, and [was undone](old-drafts.md#why-it-was-undone). Aged seed 83000099 is untraced.
 - A fuzz of rejected Markdown redlines ends wrong in 13 of about 250 stories. The four that were read had a move. A second reply with `base: sent` that accepts what the first rejected changes nothing, and says nothing.
 - Simulator seed 320 once failed with "report lists U+40001 as None", on a build that was never merged. It is untraced.
 - Each of TypeScript's calls makes its own health calls, so 128 writes side by side add to a slow peer's load. The clients keep one distance for all peers.

@@ -75,9 +75,11 @@ Two wrong texts are new with this design, and both need a draft with eight later
 - An edit is out while the old draft returns, and then comes back itself: `is not not liable`, with no mark (`revert_two_undos_double_a_not_after_a_sweep.py`). The undo writes holds only for edits that are in effect.
 - The old undo races an edit: `60 45 days` (`revert_old_undo_that_races_an_edit_shows_both.py`).
 
-The second design mends both.
+The second design mended both, and was undone.
 
 ## The second design: watch none, once there are many
+
+This is 25ab741e, as it stood up to bd3202a2. It is [no longer in the engine](#why-it-was-undone).
 
 Watching eight runs made an edit judge eight sites, and passing the others was linear. Both grew in the documents that are busiest. Now:
 
@@ -146,3 +148,21 @@ An old undo differs from that of a lone draft in 1, 5 and 1 of those, and did in
    Then no document need watch, and the rules about undos in `blanks.rs`, `spaces.rs` and `bearing.rs` can go.
 2. Jump over the markers of reverted moves. `markers_between` lists them all, so deleting a clause still grows with the moves: 5,100 steps after 200, and 10,000 after 1,000.
 3. Pass over drafts in `review/`.
+
+### Why it was undone
+
+A tester had ten minutes with it on real peers. Each of these needs only nine reverted runs anywhere in the document, and then hits the latest draft, which the first design gets right. None was marked in `places`.
+
+| Case | Result | Likely cause |
+| --- | --- | --- |
+| A draft adds a prefix or an ending, and someone replaces that word. The undo races that, or both are undone in turn. | `160 days`, `unexcusable`, `750 0 dollars`, in 10 of 10 | The undo writes no claims on values. |
+| A restore brings the draft back while someone edits there. | `is not not liable` | `raced_holds` finds no draft for a restore. |
+| An edit that raced an undo arrives after 64 more turns. | The same | Holds now depend on `Crossings::MOST_TURNS`. |
+| It arrives after a partition with 100,000 edits elsewhere. | The same, 3 of 3 | `MENDING_STEPS` runs out, and the race is dropped. |
+
+An undo of one word after 200,000 edits also took 118 ms, and had taken 8 (one run each). Undoing the latest revert is ordinary, and undoing one that eight others follow is rare. So the old bug was the smaller.
+`revert_latest_undo_among_many_reverts.py` has the first two cases, and fails on 25ab741e.
+
+The counts had not shown this, since few stories have over eight reverts and then a prefix or a race. The last two rows are the deeper lesson: a server's repair after a race is bounded, so a hold that only it writes is no promise.
+
+The next attempt should keep that commit's jumps and its meetings for old drafts, and still watch the latest. Then no case gets worse than it is, and the cost is flat at that of the watched drafts.

@@ -1,11 +1,13 @@
-# The undo of an old revert doubled a word
+# The undo of an old revert doubles a word
 
 **How it showed.** A tester of reverts had a draft with eight later reverts. Its undo raced an edit of the same figure, and `60 45 days` showed. If that edit was taken back during the undo and came
 back later, `is not not liable` showed, with no mark.
 
 **Cause.** Edits pass over old drafts, and the undo wrote their holds. It did so only for the edits that it saw in effect.
 
-**Fix.** Whoever brings the two together writes the holds: the undo of either, a redo, or a server that has both sides of a race (`rules/meetings.rs`, `rules/returns.rs`).
+**Still open.** The fix below was 25ab741e, and [was undone](../old-drafts.md#why-it-was-undone) with its tests. The two scripts are expected to fail.
+
+**Tried.** Whoever brings the two together writes the holds: the undo of either, a redo, or a server that has both sides of a race (`rules/meetings.rs`, `rules/returns.rs`).
 A later edit inherits such a hold as it would the edit's own. See [old drafts](../old-drafts.md).
 
 **Test.** In `retract-traffic/tests/redrafted.rs`: `an_edit_that_raced_the_undo_of_a_revert_is_spared`, `an_edit_that_was_out_while_a_draft_returned_is_spared_when_it_returns`,
