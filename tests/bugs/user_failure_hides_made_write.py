@@ -6,6 +6,7 @@ changed", for a write that was made.
 
 import http.client
 import http.server
+import json
 import subprocess
 import threading
 
@@ -17,7 +18,7 @@ firm, cases = Firm(), Cases()
 
 
 def proxy(ending, afterwards):
-    """Passes calls on. It drops the reply to the first POST whose path ends so. Then it stops listening, or serves a sign-in page."""
+    """Passes calls on. It drops the reply to the first write whose path ends so. Then it stops listening, or serves a sign-in page."""
     lost = []
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -35,7 +36,8 @@ def proxy(ending, afterwards):
                 status, data = reply.status, reply.read()
                 for url in firm.urls:
                     data = data.replace(url.encode(), own.encode())  # The peers are known only by the proxy's address.
-                if self.command == "POST" and self.path.split("?")[0].endswith(ending):
+                is_write = self.command == "POST" and not json.loads(body).get("dry_run")
+                if is_write and self.path.split("?")[0].endswith(ending):
                     lost.append(1)
                     if afterwards == "gone":
                         server.shutdown()
